@@ -36,6 +36,7 @@ nav:
       - Several models: docs/models.md
       - Key holders: docs/holders.md
       - Monitoring: docs/monitoring.md
+      - The audit log: docs/audit-log.md
       - Runbook: docs/runbook.md
   - Performance:
       - Figures: docs/performance.md

@@ -233,6 +233,13 @@ groups:
           summary: TLS handshakes keep failing as {{ $labels.reason }}.
           runbook: '{{ $externalLabels.source_url }}docs/runbook.md#sealedsumhandshakesfailing'
 
+      - alert: SealedSumAuditLogFailing
+        expr: increase(sealedsum_audit_lines_lost_total[15m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $labels.instance }} has lost lines of its audit log.'
+          runbook: '{{ $externalLabels.source_url }}docs/runbook.md#sealedsumauditlogfailing'
+
       - alert: SealedSumBadUploads
         expr: sum by (job, code) (increase(sealedsum_refusals_total{code=~"bad_update|wrong_key|forbidden"}[15m])) > 50
         labels: {severity: warning}

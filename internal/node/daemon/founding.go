@@ -109,8 +109,8 @@ func (m *machine) noteFounding(ctx context.Context) error {
 func (m *machine) unlessStray(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if (m.mayBeStray() || m.isStranger(r)) && r.URL.Path != api.PingPath {
-			sendProblem(w, refusal.New(refusal.Unavailable, "the cluster was founded twice, and the data folder of %s may "+
-				"be from the wrong time; try another node", m.config.Name))
+			m.refuse(w, r, refusal.New(refusal.Unavailable, "the cluster was founded twice, and the data folder of %s "+
+				"may be from the wrong time; try another node", m.config.Name))
 			return
 		}
 		next.ServeHTTP(w, r)

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/node/auditlog"
 	"github.com/sealedsum/sealedsum/internal/node/orders"
 	"github.com/sealedsum/sealedsum/internal/node/peers"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
@@ -97,7 +98,7 @@ func (m *machine) withRenewals(next http.Handler) http.Handler {
 		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(timing.Handshake))
 		answer, err := m.renewalFor(r, turn)
 		if err != nil {
-			sendProblem(w, err)
+			m.refuse(w, r, err)
 			return
 		}
 		w.Header().Set("Content-Type", "application/json")
@@ -105,8 +106,15 @@ func (m *machine) withRenewals(next http.Handler) http.Handler {
 	})
 }
 
-func sendProblem(w http.ResponseWriter, err error) {
+// refuse is for a call that does not reach the API.
+func (m *machine) refuse(w http.ResponseWriter, r *http.Request, err error) {
 	problem := api.ProblemOf(refusal.From(err))
+	line := auditlog.Line{Address: r.RemoteAddr, Action: "call", Outcome: string(problem.Code), Detail: problem.Message}
+	if r.TLS != nil && len(r.TLS.PeerCertificates) > 0 { // Even a lapsed one has been checked in the handshake.
+		caller, _ := identity.Of(r.TLS.PeerCertificates[0])
+		line = line.By(caller)
+	}
+	m.audit.RecordRefusal(line)
 	w.Header().Set("Content-Type", "application/problem+json")
 	w.WriteHeader(problem.Status)
 	_ = json.NewEncoder(w).Encode(problem) // a caller that has gone needs no answer

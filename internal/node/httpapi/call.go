@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/node/admission"
+	"github.com/sealedsum/sealedsum/internal/node/auditlog"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
@@ -45,6 +46,8 @@ type call struct {
 	shards []int
 	// leases are held until the answer has been sent.
 	leases []*admission.Lease
+	// audit has what only the handler can tell the audit log.
+	audit auditlog.Line
 }
 
 func (c *call) bank() round.Bank { return round.Bank(c.caller.Name) }
@@ -237,6 +240,7 @@ func (c *call) send(status int, contentType string, body ...[]byte) {
 		}
 		_ = http.NewResponseController(c.w).SetWriteDeadline(time.Now().Add(timing.Stall)) // as in setReadDeadline
 		if transport.WriteAtOnce(c.w, c.Request, chunk...) != nil {
+			c.audit.Outcome = auditlog.CutOff
 			return
 		}
 	}

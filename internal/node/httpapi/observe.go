@@ -31,6 +31,7 @@ func (s *Server) counted(route Route) http.HandlerFunc {
 		}
 		sent, _ := strconv.ParseInt(w.Header().Get("Content-Length"), 10, 64) // none is 0
 		count(time.Since(began), max(r.ContentLength, 0), sent)
+		s.auditSuccess(c, sent)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/node/admission"
+	"github.com/sealedsum/sealedsum/internal/node/auditlog"
 	"github.com/sealedsum/sealedsum/internal/node/ingest"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
@@ -231,6 +232,7 @@ func (s *Server) commit(c *call) error {
 	defer s.Node.Control.KeepWaiting(c.round, c.bank())()
 	entry, err := s.Node.Ingest.Commit(c.Context(), c.round, c.bank(), claim)
 	if pending, ok := errors.AsType[*ingest.PendingError](err); ok {
+		c.audit.Outcome = auditlog.Pending
 		return c.sendJSON(&api.Receipt{Round: c.round, Entry: pending.Entry, IsPending: true}, nil)
 	} else if err != nil {
 		return err

@@ -1,6 +1,7 @@
 package kit
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net"
@@ -23,11 +24,14 @@ type NodeConfig struct {
 	// Profiling shows where a node spends its time and memory. No gain or cost was measured. It is off because the
 	// admin port has no authentication, and a node does not need it to run. Turn it on while you study a slow node. No
 	// journal entry covers it: see docs/monitoring.md.
-	Profiling bool         `toml:"profiling" comment:"Serve /debug/pprof/ there too, over loopback."`
-	DataDir   string       `toml:"data_dir" comment:"Absolute, or relative to this file."`
-	BufferMB  int          `toml:"buffer_mb" comment:"Memory for pieces in flight. 0 is the default."`
-	ReserveMB int          `toml:"reserve_mb" comment:"Disk space that pieces never take. 0 is the default."`
-	Ledger    LedgerConfig `toml:"ledger"`
+	Profiling bool   `toml:"profiling" comment:"Serve /debug/pprof/ there too, over loopback."`
+	DataDir   string `toml:"data_dir" comment:"Absolute, or relative to this file."`
+	BufferMB  int    `toml:"buffer_mb" comment:"Memory for pieces in flight. 0 is the default."`
+	ReserveMB int    `toml:"reserve_mb" comment:"Disk space that pieces never take. 0 is the default."`
+	// AuditLog is absolute, or relative to the data folder. AuditMB is the disk that it and its older files may take.
+	AuditLog string       `toml:"audit_log,omitempty"`
+	AuditMB  int          `toml:"audit_mb,omitempty"`
+	Ledger   LedgerConfig `toml:"ledger"`
 }
 
 // LedgerConfig says where the ledger is: embedded in the nodes, found through
@@ -117,6 +121,11 @@ func OpenNodeOfAnyAge(dir string) (*Kit, NodeConfig, error) {
 			NodeFile, config.Name, self)
 	}
 	config.resolvePaths(dir)
+	// A caller's text in the log could pass for a secret key, and keep the node from starting.
+	if isWithin(config.AuditLog, dir) && !isWithin(config.AuditLog, config.DataDir) {
+		return nil, NodeConfig{}, fmt.Errorf("audit_log in %s is in the kit: name a file in the data folder, "+
+			"or outside the kit", NodeFile)
+	}
 	k, err = OpenWithState(dir, config.DataDir)
 	if err != nil {
 		return nil, NodeConfig{}, err
@@ -125,6 +134,11 @@ func OpenNodeOfAnyAge(dir string) (*Kit, NodeConfig, error) {
 		return nil, NodeConfig{}, err
 	}
 	return k, config, nil
+}
+
+func isWithin(path, dir string) bool {
+	relative, err := filepath.Rel(dir, path)
+	return err == nil && filepath.IsLocal(relative)
 }
 
 // ReadNodeConfig reads and checks the node.toml in dir, as it is written.
@@ -165,6 +179,9 @@ func (c *NodeConfig) resolvePaths(dir string) {
 		}
 	}
 	resolve(&c.DataDir, "data")
+	if !filepath.IsAbs(c.AuditLog) {
+		c.AuditLog = filepath.Join(c.DataDir, cmp.Or(c.AuditLog, "audit.jsonl"))
+	}
 	if external := &c.Ledger.External; len(external.Endpoints) > 0 {
 		resolve(&external.CertFile, identity.CertFile)
 		resolve(&external.KeyFile, identity.KeyFile)
@@ -181,7 +198,12 @@ func (c NodeConfig) Check() error {
 		checkURL("url", c.URL),
 		checkURL("peer_url", c.PeerURL),
 		CheckPath("data_dir", c.DataDir),
+		CheckPath("audit_log", c.AuditLog),
 		c.Ledger.check(),
+	}
+	const leastAuditMB = 5
+	if c.AuditMB != 0 && c.AuditMB < leastAuditMB {
+		errs = append(errs, fmt.Errorf("audit_mb must be at least %d, or 0 for the default", leastAuditMB))
 	}
 	if c.BufferMB < 0 || c.ReserveMB < 0 {
 		errs = append(errs, errors.New("buffer_mb and reserve_mb cannot be negative: use 0 for the default"))

@@ -39,6 +39,13 @@ func (m *Metrics) Watch(node *aggregator.Node, health func() *api.Health, creden
 	}))
 }
 
+// WatchAuditLog adds the count of its lost lines.
+func (m *Metrics) WatchAuditLog(lost func() int64) {
+	m.registry.MustRegister(collector(func(s sink) {
+		s.counter("audit_lines_lost_total", "Lines of the audit log that could not be written.", lost())
+	}))
+}
+
 // WatchModel adds the figures of an added model's rounds. They have the same names as
 // the first model's, and the model's name as a label.
 func (m *Metrics) WatchModel(name string, node *aggregator.Node) {
