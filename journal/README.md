@@ -27,6 +27,7 @@ Entries are not updated when later work changes a figure or [a word](places.md#o
 | [own-calendar](own-calendar.md) | tests in which a certificate expires, without a race against the clock |
 | **The design** | |
 | [audit-log](audit-log.md) | what a node records of its callers, at what cost, and why a flood cannot erase it |
+| [who-is-ready](who-is-ready.md) | members' versions without more writes to the ledger, and a node that was left behind |
 | [revert](revert.md) | how a bad round is undone, pinned rounds, declines and notes |
 | [two-operators](two-operators.md) | which orders take two, and how the second signature travels |
 | [fault-model](fault-model.md) | which faults the promises cover, and why five nodes are the default |

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,6 +20,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/plan"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/version"
 )
 
 func newBankCommand() *cobra.Command {
@@ -142,6 +144,37 @@ type bankListing struct {
 	// it has yet to pick up.
 	Expires   time.Time `json:"expires,omitzero"`
 	RenewedTo time.Time `json:"renewed_to,omitzero"`
+	programListing
+}
+
+// programListing is the program with which a member last called.
+type programListing struct {
+	Version  string `json:"version"`
+	Protocol int    `json:"protocol,omitempty"`
+	// IsRefused says that nodes with the version of this command refuse that protocol.
+	IsRefused bool `json:"incompatible,omitempty"`
+}
+
+func listProgram(p api.Program) programListing {
+	isRefused := p.Protocol != 0 && version.CheckCaller(p.Protocol) != nil
+	return programListing{api.PlainVersion(p.Version), p.Protocol, isRefused}
+}
+
+func (p programListing) program() string {
+	text := cmp.Or(p.Version, "unknown")
+	if p.IsRefused {
+		text += fmt.Sprintf(" (protocol %d: REFUSED)", p.Protocol)
+	} else if p.Protocol != 0 && p.Protocol != version.Protocol {
+		text += fmt.Sprintf(" (protocol %d)", p.Protocol)
+	}
+	return text
+}
+
+// memberListing is an operator, a reader or a key holder.
+type memberListing struct {
+	Role string `json:"role"`
+	Name string `json:"name"`
+	programListing
 }
 
 func (b bankListing) certificate() string {
@@ -161,7 +194,7 @@ func (b bankListing) certificate() string {
 func newBankListCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "list --kit KIT", Args: cobra.NoArgs,
-		Short:   "Show the roster of the next round, and when each bank's certificate expires",
+		Short:   "Show the roster of the next round, each member's version, and who lacks a renewal",
 		Example: "  sealedsum bank list --kit olga",
 	}
 	return clusterCommand(cmd, func(ctx context.Context, c *remote.Cluster, _ []string) error {
@@ -180,15 +213,19 @@ func newBankListCommand() *cobra.Command {
 			}
 		}
 		result := struct {
-			Banks     []bankListing `json:"banks"`
-			Caps      uint64        `json:"sum_of_caps"`
-			MaxWeight uint64        `json:"max_total_weight"`
+			Banks     []bankListing   `json:"banks"`
+			Members   []memberListing `json:"other_members,omitempty"`
+			Caps      uint64          `json:"sum_of_caps"`
+			MaxWeight uint64          `json:"max_total_weight"`
 			// Holders and Others have yet to pick up a renewed certificate.
 			Holders []string `json:"holders_waiting,omitempty"`
 			Others  []string `json:"others_waiting,omitempty"`
 		}{MaxWeight: ledger.Settings.Key.Residue.MaxWeight}
 		for _, cert := range known {
 			isRevoked := slices.Contains(ledger.Revoked, round.Revocation{Role: cert.Role, Name: cert.Name})
+			if cert.Role != string(identity.Bank) && cert.Role != string(identity.Node) && !isRevoked {
+				result.Members = append(result.Members, memberListing{cert.Role, cert.Name, listProgram(cert.Program)})
+			}
 			switch {
 			case cert.Role == string(identity.Bank) || isRevoked || cert.Issued.IsZero() || cert.Issued.Equal(cert.Seen):
 			case cert.Role == string(identity.Holder):
@@ -205,7 +242,7 @@ func newBankListCommand() *cobra.Command {
 				state = "revoked"
 			}
 			bank := bankListing{Bank: m.Bank, State: state, Cap: m.Cap, Least: max(m.Least, 1)}
-			bank.Expires = certificates[m.Bank].Seen
+			bank.Expires, bank.programListing = certificates[m.Bank].Seen, listProgram(certificates[m.Bank].Program)
 			if founding := c.Federation().Founding; bank.Expires.IsZero() && m.Index < founding.Banks {
 				bank.Expires = founding.Expires
 			}
@@ -216,12 +253,15 @@ func newBankListCommand() *cobra.Command {
 		}
 		return printResult(cmd, result, func(w io.Writer) {
 			table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-			fmt.Fprintln(table, "BANK\tSTATE\tCAP\tMIN WEIGHT\tCERTIFICATE")
+			fmt.Fprintln(table, "BANK\tSTATE\tCAP\tMIN WEIGHT\tVERSION\tCERTIFICATE")
 			for _, b := range result.Banks {
-				fmt.Fprintf(table, "%s\t%s\t%d\t%d\t%s\n", b.Bank, b.State, b.Cap, b.Least, b.certificate())
+				fmt.Fprintf(table, "%s\t%s\t%d\t%d\t%s\t%s\n", b.Bank, b.State, b.Cap, b.Least, b.program(), b.certificate())
 			}
 			table.Flush()
 			fmt.Fprintf(w, "\nThe caps add up to %d of the %d that the key takes.\n", result.Caps, result.MaxWeight)
+			for _, m := range result.Members {
+				fmt.Fprintf(w, "The version of %s %s is %s.\n", m.Role, m.Name, m.program())
+			}
 			if result.Holders != nil {
 				fmt.Fprintf(w, "A renewed certificate is waiting for these key holders: %s.\n",
 					strings.Join(result.Holders, ", "))

@@ -233,6 +233,13 @@ groups:
           summary: TLS handshakes keep failing as {{ $labels.reason }}.
           runbook: '{{ $externalLabels.source_url }}docs/runbook.md#sealedsumhandshakesfailing'
 
+      - alert: SealedSumVersionRefused
+        expr: sum by (job) (increase(sealedsum_refusals_total{code="incompatible"}[15m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: A member is refused for its version. The status names it.
+          runbook: '{{ $externalLabels.source_url }}docs/runbook.md#sealedsumversionrefused'
+
       - alert: SealedSumAuditLogFailing
         expr: increase(sealedsum_audit_lines_lost_total[15m]) > 0
         labels: {severity: warning}

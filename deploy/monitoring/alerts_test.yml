@@ -382,6 +382,15 @@ tests:
       - {eval_time: 30m, expr: *firing, exp_samples: []}
       - {eval_time: 40m, expr: *firing, exp_samples: [{labels: '{alertname="SealedSumFewVoters"}', value: 1}]}
 
+  - name: VersionRefused fires at the first refusal
+    interval: 1m
+    input_series:
+      - {series: 'up{job="sealedsum", instance="node-1"}', values: '1x1800'}
+      - {series: 'sealedsum_refusals_total{job="sealedsum", instance="node-1", code="incompatible"}', values: '0x20 1x20'}
+    promql_expr_test:
+      - {eval_time: 20m, expr: *firing, exp_samples: []}
+      - {eval_time: 25m, expr: *firing, exp_samples: [{labels: '{alertname="SealedSumVersionRefused"}', value: 1}]}
+
   - name: AuditLogFailing fires at the first lost line
     interval: 1m
     input_series:

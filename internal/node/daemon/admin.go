@@ -151,6 +151,9 @@ func (m *machine) healthOf(md *model) *api.Health {
 			h.Problem += " (" + status.Reason + "); an operator's 'sealedsum status' gives the next step"
 		}
 	}
+	if err := m.leftBehind.Load(); err != nil {
+		h.Problem = (*err).Error()
+	}
 	if m.ledger.IsOfAnotherFounding() {
 		h.Problem = ledger.ErrOtherFounding.Error()
 	}

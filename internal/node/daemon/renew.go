@@ -6,6 +6,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
@@ -46,7 +47,7 @@ func (m *machine) renewCertificate(ctx context.Context) {
 			}
 		}
 		if state.NewestMail > 0 { // 'bank list' shows who lacks a renewal.
-			m.postbox.Saw(m.kit.Credentials.Self(), m.kit.Credentials.Certificate())
+			m.postbox.Saw(m.kit.Credentials.Self(), m.kit.Credentials.Certificate(), api.ThisProgram)
 		}
 		orders = len(state.Orders)
 		clock.Await(ctx, changed, nil, min(time.Until(due), keysCheck))

@@ -270,7 +270,7 @@ func (x *renewing) renewWithSlowClock() (bundle *mail.Bundle, edition uint64) {
 func (x *renewing) callWith(cert *x509.Certificate) api.Certificate {
 	ctx, stop := context.WithTimeout(x.Context(), time.Minute)
 	defer stop()
-	x.postbox.Saw(x.kit.Credentials.Self(), cert)
+	x.postbox.Saw(x.kit.Credentials.Self(), cert, api.ThisProgram)
 	x.postbox.Run(ctx)
 	list := must.Get(x.postbox.Certificates(x.Context()))
 	return list[slices.IndexFunc(list, func(c api.Certificate) bool { return c.Name == "a" })]

@@ -12,10 +12,13 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
 	"github.com/sealedsum/sealedsum/internal/shared/version"
 )
 
@@ -250,6 +253,19 @@ func TestWhatIsTooOldIsRefusedWithTheRemedy(t *testing.T) {
 			output(ancient, "sealedsum", command, "--kit", c.BankKit(0), "--json"), `"incompatible"`, "upgrade this program")
 	}
 
+	// The operator sees who is ready, and who is not.
+	clustertest.Submit(t, c, 1, 1)
+	wantText(t, "the status", output(current, "sealedsum", "status", "--kit", c.OperatorKit()),
+		"refused for their version: bank bank-0001.")
+	listed := regexp.MustCompile(fmt.Sprintf(`bank-0001 .*\+ancient \(protocol %d: REFUSED\).*\nbank-0002 .* %s\S*  `,
+		version.Protocol-2, version.Release))
+	for ctx, list := clustertest.Context(t), ""; !listed.MatchString(list); clock.Sleep(ctx, timing.Retry) {
+		if ctx.Err() != nil {
+			t.Fatalf("the list is:\n%s", list)
+		}
+		list = output(current, "sealedsum", "bank", "list", "--kit", c.OperatorKit())
+	}
+
 	node := c.Nodes()[0]
 	must.Do(c.Stop(clustertest.Context(t), node.Name))
 	wantText(t, "a peer", output(ancient, "sealedsumd", "run", "--kit", node.Dir),
@@ -272,4 +288,32 @@ func TestWhatIsTooOldIsRefusedWithTheRemedy(t *testing.T) {
 		fmt.Appendf(nil, `{"version": %d, "model": 7}`, version.Kit.Oldest-1), 0o644))
 	wantText(t, "a kit", output(current, "sealedsum", "status", "--kit", c.BankKit(0), "--json"), `"incompatible"`,
 		"get a new kit")
+}
+
+func TestANodeThatIsLeftBehindIsNotReadyAndIsPassedOver(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: run 'make test-long'")
+	}
+	spec := clustertest.Small()
+	spec.Nodes = 5
+	c := clustertest.Create(t, spec)
+	old := must.Get(devcluster.Open(c.Dir, devcluster.Options{
+		Binary: filepath.Join(buildWithProtocol(t, "ancient", version.Protocol-2), "sealedsumd"),
+	}))
+	ctx, upgraded, left := clustertest.Context(t), []string{"node-1", "node-2", "node-3", "node-4"}, c.Nodes()[4]
+	must.Do(old.Start(ctx))
+	must.Do(old.Stop(ctx, upgraded...))
+	must.Do(c.Start(ctx, upgraded...))
+	for !strings.Contains(fmt.Sprint(left.Ready(ctx)), "the other nodes refuse this one") {
+		if !clock.Sleep(ctx, timing.Retry) {
+			t.Fatal("the old node never said what is wrong with it")
+		}
+	}
+	for range 20 { // Each begins with another node.
+		if _, err := clustertest.Operator(t, c).Status(ctx); err != nil {
+			t.Fatal(err)
+		}
+	}
+	clustertest.Submit(t, c, 1, 0, 1, 2, 3)
+	must.Get(clustertest.Operator(t, c).Await(ctx, 1, time.Hour))
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/node/orders"
 	"github.com/sealedsum/sealedsum/internal/node/peers"
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/durable"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
@@ -71,6 +72,25 @@ func checkFederation(dataDir string, k *kit.Kit) error {
 
 func markFederation(dataDir string, k *kit.Kit) error {
 	return durable.MkdirAll(filepath.Join(dataDir, federationMarker+k.Federation.Genesis.String()), 0o700)
+}
+
+// watchVersion repeats checkPeers whenever this node has refused another for its protocol, and for as long as that
+// fails. So a node that is left running while the others are upgraded says that it is not ready.
+func (m *machine) watchVersion(ctx context.Context) {
+	for ; ctx.Err() == nil; clock.Sleep(ctx, timing.ProbeTimeout) {
+		if m.leftBehind.Load() == nil {
+			select {
+			case <-m.versionInDoubt:
+			case <-ctx.Done():
+				return
+			}
+		}
+		if err := checkPeers(ctx, m.kit); err == nil {
+			m.leftBehind.Store(nil)
+		} else if m.leftBehind.Swap(&err) == nil {
+			m.log.Error("this node's version is not the cluster's", "error", err)
+		}
+	}
 }
 
 // checkPeers stops a node that the others would refuse to talk to, before it touches the

@@ -5,7 +5,9 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 )
 
 // status tells a bank less than an operator.
@@ -32,6 +34,22 @@ func (s *Server) counted(route Route) http.HandlerFunc {
 		sent, _ := strconv.ParseInt(w.Header().Get("Content-Length"), 10, 64) // none is 0
 		count(time.Since(began), max(r.ContentLength, 0), sent)
 		s.auditSuccess(c, sent)
+	}
+}
+
+// noteOtherVersion lets the operators see who is refused for its protocol.
+func (s *Server) noteOtherVersion(c *call, refused error) {
+	if !refusal.Is(refused, refusal.Incompatible) {
+		return
+	}
+	program := api.ProgramIn(c.Header)
+	s.Node.Status.RefusedForVersion(c.caller, program.Protocol)
+	if c.caller.Role == identity.Node { // This one may be the odd one, and should then write nothing.
+		if s.OnIncompatibleNode != nil {
+			s.OnIncompatibleNode()
+		}
+	} else if s.Node.View.Joined() {
+		s.Postbox.Saw(c.caller, c.TLS.PeerCertificates[0], program)
 	}
 }
 

@@ -46,7 +46,8 @@ func (v validity) encode() []byte {
 // decodeValidity leaves zero what it cannot read.
 func decodeValidity(value []byte) (v validity) {
 	end, rest, _ := strings.Cut(string(value), " ")
-	start, edition, _ := strings.Cut(rest, " ")
+	start, rest, _ := strings.Cut(rest, " ")
+	edition, _, _ := strings.Cut(rest, " ")
 	v.end, _ = time.Parse(time.RFC3339, end)
 	v.start, _ = time.Parse(time.RFC3339, start)
 	v.edition, _ = strconv.ParseUint(edition, 10, 64)

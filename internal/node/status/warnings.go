@@ -61,7 +61,7 @@ func (e *expiries) list() (list []api.Expiry) {
 
 // warnings says what an operator should attend to, although no round is held up by it yet.
 func warnings(nodes []api.NodeStatus) (sentences []string) {
-	var slow, throttled, expiring, versions, shortages []string
+	var slow, throttled, expiring, incompatible, versions, shortages []string
 	waiting := 0
 	for _, node := range nodes {
 		if node.Slow {
@@ -71,7 +71,7 @@ func warnings(nodes []api.NodeStatus) (sentences []string) {
 			continue
 		}
 		sentences = append(sentences, damagedNotes(node.Name, node.Health)...)
-		versions = append(versions, node.Health.Version)
+		versions, incompatible = append(versions, node.Health.Version), append(incompatible, node.Health.Incompatible...)
 		if q := node.Health.Queue; q != nil && q.Short != "" {
 			waiting, shortages = waiting+q.Waiting, append(shortages, fmt.Sprintf("%s (%s)", node.Name, q.Short))
 		}
@@ -94,6 +94,9 @@ func warnings(nodes []api.NodeStatus) (sentences []string) {
 	}
 	if expiring != nil {
 		sentences = append(sentences, "Certificates that expire soon: "+someOf(expiring)+".")
+	}
+	if incompatible != nil {
+		sentences = append(sentences, "Lately refused for their version: "+someOf(incompatible)+".")
 	}
 	if len(versions) > 0 && slices.Min(versions) != slices.Max(versions) {
 		sentences = append(sentences,

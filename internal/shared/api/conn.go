@@ -51,6 +51,7 @@ func (c *Conn) Do(ctx context.Context, r transport.Request, read func(*http.Resp
 		r.Header = http.Header{}
 	}
 	r.Header.Set(HeaderProtocol, strconv.Itoa(version.Protocol))
+	r.Header.Set("User-Agent", agentPrefix+version.Program)
 	if c.Founding != 0 {
 		r.Header.Set(HeaderFounding, strconv.FormatUint(c.Founding, 16))
 	}

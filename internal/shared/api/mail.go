@@ -55,6 +55,8 @@ type Certificate struct {
 	DER [][]byte `json:"der,omitempty"`
 	// Serials are the serial numbers with which a bank has called.
 	Serials []string `json:"serials,omitempty"`
+	// Program is the one with which the member last asked for its mail, or was refused for its protocol.
+	Program
 }
 
 // Mail asks for the caller's letter if that is newer than an edition, and for the key of round n.
