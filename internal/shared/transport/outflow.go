@@ -5,36 +5,44 @@ import (
 	"context"
 	"net/http"
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
 // Each connection may send a whole window at once. When a thousand do, they overfill the node's link: much of what
-// it sends is lost, and the unlucky wait for TCP's timeouts. So a large answer begins only while those under way
-// have no more in flight than the link has been seen to carry, twice over (journal/download-rush.md).
+// it sends is lost, and the unlucky wait for TCP's timeouts. The ledger's messages wait too, on the link and for the
+// processor. So a large answer begins only while those under way have no more in flight, or about to be, than the
+// link has been seen to carry, twice over (journal/download-rush.md).
 const (
 	// leastOutflow is in bytes a second, like every demand. Half of it left the link idle at times.
 	leastOutflow = 1200e6
 	// No one answer counts for more than mostDemand, so a few readers cannot hold up the rest.
 	mostDemand   = leastOutflow / 16
 	measureEvery = 500 * time.Millisecond
-	// Smaller answers never wait, nor do readers so near that a loss is soon made good.
+	// Smaller answers never wait, and nearer readers count as this far away.
 	leastCountedBytes, leastCountedRoundTrip = 64 << 10, 5 * time.Millisecond
-	// An answer is looked at twice in a round trip. It stops counting after so many looks without progress.
-	mostStalledLooks = 16
+	// Bytes may also stand in a queue at the reader's end. So they count for at most so many times their real rate.
+	mostOverRate = 16
+	// An answer is looked at twice in a round trip. If those are short, the pauses grow with its age, up to slowLook.
+	slowLook = 25 * time.Millisecond
+	// It stops counting after so many round trips without progress, and no sooner than TCP repeats a lost packet.
+	mostStalledTrips, leastStall = 8, 250 * time.Millisecond
 )
 
 // flight is what the kernel knows of a connection's sending.
 type flight struct {
-	roundTrip time.Duration // the shortest
+	roundTrip, recentRoundTrip time.Duration // the first is the shortest
 	// window is what it may have in flight. All are bytes.
 	window, unacked, acked int64
 	hasUnsent              bool
 }
 
 func (f flight) demandOf(bytes int64) int64 {
-	return min(bytes*int64(time.Second)/int64(max(f.roundTrip, leastCountedRoundTrip)), mostDemand)
+	return min(bytes*int64(time.Second)/int64(max(f.distance(), f.recentRoundTrip/mostOverRate)), mostDemand)
 }
+
+func (f flight) distance() time.Duration { return max(f.roundTrip, leastCountedRoundTrip) }
+
+func (f flight) isEmpty() bool { return f.unacked == 0 && !f.hasUnsent }
 
 // outflow lets answers begin in the order in which they came. The zero value is ready to use.
 type outflow struct {
@@ -65,7 +73,7 @@ func AwaitLink(r *http.Request, bytes int) (written func()) {
 // await looks at a connection with look, which gives the zero value once that has closed.
 func (o *outflow) await(ctx context.Context, bytes int64, look func() flight) (written func()) {
 	first := look()
-	if first.roundTrip < leastCountedRoundTrip {
+	if first == (flight{}) {
 		return func() {}
 	}
 	a := &answer{first.demandOf(min(bytes, first.window)), make(chan struct{})}
@@ -75,9 +83,9 @@ func (o *outflow) await(ctx context.Context, bytes int64, look func() flight) (w
 	o.mu.Unlock()
 	select {
 	case <-a.mayBegin:
-		var isWritten atomic.Bool
-		go o.follow(a, first, look, &isWritten)
-		return func() { isWritten.Store(true) }
+		isWritten := make(chan struct{})
+		go o.follow(a, first, look, isWritten)
+		return func() { close(isWritten) }
 	case <-ctx.Done():
 		o.withdraw(a, place)
 		return func() {}
@@ -96,21 +104,32 @@ func (o *outflow) withdraw(a *answer, place *list.Element) {
 	o.letBegin()
 }
 
-// follow counts an answer by what it really has in flight, so that a slow reader takes up little.
-func (o *outflow) follow(a *answer, last flight, look func() flight, isWritten *atomic.Bool) {
+// follow counts an answer by what it really has in flight, so that a slow reader takes up little. While the kernel
+// would take more of it, it waits for the processor, and counts by what it is about to have.
+func (o *outflow) follow(a *answer, last flight, look func() flight, written <-chan struct{}) {
 	defer o.update(a, 0, 0)
-	for stalledLooks := 0; stalledLooks < mostStalledLooks; stalledLooks++ {
-		time.Sleep(min(last.roundTrip/2, measureEvery))
-		wasWritten := isWritten.Load()
+	expected, began, halfTrip := a.demand, time.Now(), min(last.distance()/2, measureEvery)
+	looks := time.NewTimer(halfTrip)
+	for movedAt := began; time.Since(movedAt) < max(2*mostStalledTrips*halfTrip, leastStall); {
+		select {
+		case <-written:
+			written = nil
+		case <-looks.C:
+			looks.Reset(max(halfTrip, min(time.Since(began)/2, slowLook)))
+		}
 		now := look()
 		if now == (flight{}) {
 			return
 		}
 		if now.acked > last.acked {
-			stalledLooks = 0
+			movedAt = time.Now()
 		}
-		o.update(a, now.demandOf(now.unacked), now.acked-last.acked)
-		if wasWritten && now.unacked == 0 && !now.hasUnsent {
+		demand := now.demandOf(now.unacked)
+		if written != nil && !now.hasUnsent {
+			demand = max(demand, expected)
+		}
+		o.update(a, demand, now.acked-last.acked)
+		if written == nil && now.isEmpty() {
 			return
 		}
 		last = now

@@ -90,3 +90,55 @@ func TestReadersThatAcknowledgeNothingSoonStopCounting(t *testing.T) {
 		}
 	})
 }
+
+// Near readers acknowledge at once, so it is the processor that their answers wait for.
+func TestFewAnswersToNearReadersWaitForTheProcessorAtOnce(t *testing.T) {
+	withOutflow(t, func(t *testing.T, o *outflow) {
+		const answers, each = 300, 3 * time.Millisecond
+		processor, start := make(chan struct{}, 1), time.Now()
+		var begun, most int
+		var mu sync.Mutex
+		count := func(more int) {
+			mu.Lock()
+			defer mu.Unlock()
+			begun += more
+			most = max(most, begun)
+		}
+		var all sync.WaitGroup
+		for range answers {
+			all.Go(func() {
+				near := func() flight { return flight{roundTrip: 200 * time.Microsecond, window: testAnswerBytes} }
+				defer o.await(t.Context(), testAnswerBytes, near)()
+				count(1)
+				defer count(-1)
+				processor <- struct{}{}
+				time.Sleep(each)
+				<-processor
+			})
+		}
+		all.Wait()
+		if took := time.Since(start); most > 16 || took != answers*each {
+			t.Errorf("%d were under way at once, and work for %v took %v", most, answers*each, took)
+		}
+	})
+}
+
+func TestNearReadersWithQueuesAtTheirOwnEndHoldUpNobodyForLong(t *testing.T) {
+	withOutflow(t, func(t *testing.T, o *outflow) {
+		start := time.Now()
+		// Each takes 1 MB a second, and has half a second of it on the way.
+		slow := func() flight {
+			acked := min(time.Since(start).Microseconds(), 10*testAnswerBytes)
+			return flight{
+				roundTrip: time.Millisecond, recentRoundTrip: time.Second / 2,
+				window: testAnswerBytes / 2, acked: acked, unacked: min(10*testAnswerBytes-acked, testAnswerBytes/2),
+			}
+		}
+		for range 60 {
+			o.await(t.Context(), 10*testAnswerBytes, slow)()
+		}
+		if waited := time.Since(start); waited > 0 {
+			t.Errorf("the last of 60 waited %v", waited)
+		}
+	})
+}
