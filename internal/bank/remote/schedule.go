@@ -159,10 +159,14 @@ func (s *schedule) next(placement []round.ReplicaSet) (r shardRequest, ok bool) 
 
 // favourFreeNode puts first a shard that can be had from a node that has finished its requests. Each
 // connection is then kept busy, so a bank needs few, and a faster node serves more of the shards.
+// It helps the node that is furthest behind, and does so early: in the end only two others could.
 // Once a round has published, the standby serves its shards as well as the other two.
-func (s *schedule) favourFreeNode(placement []round.ReplicaSet, isHealthy func(round.NodeName) bool) {
+//
+// It reports whether a request should begin. Where the window has one for each node, a second at a
+// busy node would cost a handshake, and tie a shard to the slowest node that a quicker one could take.
+func (s *schedule) favourFreeNode(placement []round.ReplicaSet, isHealthy func(round.NodeName) bool) bool {
 	if s.running >= s.size {
-		return
+		return true
 	}
 	// Health is looked at only once, because it may change between two looks.
 	var free []round.NodeName
@@ -172,24 +176,32 @@ func (s *schedule) favourFreeNode(placement []round.ReplicaSet, isHealthy func(r
 		}
 	}
 	isFree := func(name round.NodeName) bool { return slices.Contains(free, name) }
-	i := slices.IndexFunc(s.waiting, func(r shardRequest) bool { return isFree(r.planned) })
-	if i < 0 {
-		i = slices.IndexFunc(s.waiting, func(r shardRequest) bool {
-			return slices.ContainsFunc(placement[r.shard][:], isFree)
-		})
+	i, most := -1, 0
+	for j, r := range s.waiting {
+		backlog := s.left[r.planned]
+		if isFree(r.planned) {
+			backlog += 2 // Nodes of about the same speed keep to their own shards.
+		}
+		if backlog > most && slices.ContainsFunc(placement[r.shard][:], isFree) {
+			i, most = j, backlog
+		}
 	}
-	if i < 0 {
-		return
+	if i < 0 && s.size > len(s.left) {
+		return true
+	} else if i < 0 { // A node that has yet to be asked, or that seems unwell, is not among the free ones.
+		if i = slices.IndexFunc(s.waiting, func(r shardRequest) bool { return s.busy[r.planned] == 0 }); i < 0 {
+			return false
+		}
 	}
 	r := s.waiting[i]
-	if !isFree(r.planned) {
-		replicas := placement[r.shard]
+	if replicas := placement[r.shard]; !isFree(r.planned) && slices.ContainsFunc(replicas[:], isFree) {
 		r.node = replicas[slices.IndexFunc(replicas[:], isFree)]
 		s.left[r.planned]--
 		s.left[r.node]++
 		r.planned = r.node
 	}
 	s.waiting = slices.Insert(slices.Delete(s.waiting, i, i+1), 0, r)
+	return true
 }
 
 // hasWorkFor reports whether a node is a replica of any shard that is waiting.
