@@ -52,12 +52,11 @@ func (l *Ledger) send(ctx context.Context, state *rules.State, c *rules.Change, 
 func (l *Ledger) joinBatch(ctx context.Context, head int64, t txn) *receiptBatch {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.committers.join(head)
 	key, last := t.ops[0].Key, l.batch
 	if last == nil || !last.takes(head, key) {
 		l.batch = &receiptBatch{head: head, receipts: map[string]txn{}, ended: make(chan struct{})}
 		var before <-chan struct{}
-		if pause := l.committers.pause(); pause > 0 {
+		if pause := l.committers.pause(l.state); pause > 0 {
 			l.batch.dueAt = time.Now().Add(pause)
 		} else if last != nil {
 			before, l.batch.dueAt = last.ended, last.sentAt.Add(overlapAfter)

@@ -19,13 +19,18 @@ import (
 
 // slowTxns returns a node whose transactions take some time, and their count.
 func slowTxns(t *testing.T, store ledger.KV, took time.Duration) (node, *atomic.Int64) {
+	kv, count := withSlowTxns(store, took)
+	return start(t, kv), count
+}
+
+func withSlowTxns(store ledger.KV, took time.Duration) (ledger.KV, *atomic.Int64) {
 	kv, count := newFlaky(store), new(atomic.Int64)
 	kv.txn = func(ctx context.Context, guards []ledger.Guard, ops []ledger.Op) (bool, error) {
 		count.Add(1)
 		time.Sleep(took)
 		return store.Txn(ctx, guards, ops)
 	}
-	return start(t, kv), count
+	return kv, count
 }
 
 // commitAll begins some banks' commits one after another, and returns a function that waits for their outcomes.

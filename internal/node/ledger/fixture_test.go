@@ -81,8 +81,10 @@ type node struct {
 	ended chan error
 }
 
-func start(t *testing.T, kv ledger.KV) node {
-	n := node{ledger.New(kv, kits.Policy(genesis()), "", slog.New(slog.DiscardHandler)), t, make(chan error, 1)}
+func start(t *testing.T, kv ledger.KV) node { return startFrom(t, kv, genesis()) }
+
+func startFrom(t *testing.T, kv ledger.KV, g policy.Genesis) node {
+	n := node{ledger.New(kv, kits.Policy(g), "", slog.New(slog.DiscardHandler)), t, make(chan error, 1)}
 	go func() { n.ended <- n.Run(t.Context()) }()
 	synctest.Wait()
 	return n
@@ -111,10 +113,14 @@ func (n node) commit(rules ...ledger.Rule) {
 
 // withOpenRound runs a test, on a fake clock, against a ledger whose round 1 is open.
 func withOpenRound(t *testing.T, test func(t *testing.T, store *ledgertest.Memory, healthy node)) {
+	withOpenRoundOf(t, genesis(), test)
+}
+
+func withOpenRoundOf(t *testing.T, g policy.Genesis, test func(*testing.T, *ledgertest.Memory, node)) {
 	synctest.Test(t, func(t *testing.T) {
 		store := ledgertest.NewMemory()
-		healthy := start(t, store)
-		if err := healthy.Create(t.Context(), genesis()); err != nil {
+		healthy := startFrom(t, store, g)
+		if err := healthy.Create(t.Context(), g); err != nil {
 			t.Fatal(err)
 		}
 		healthy.commit(next)

@@ -3,6 +3,7 @@ package ledger
 import (
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 )
 
@@ -12,32 +13,20 @@ const (
 	// overlapAfter is how long callers wait for a call that began before they came. A near ledger has answered
 	// by then, and they share the next. With a distant one they would wait twice.
 	overlapAfter = 2 * time.Millisecond
-	// A crowd is callers of one kind who come at over crowdPerSecond, once smallCrowd more than that have come
-	// since the head changed. They wait for a tick that all the nodes have in common. Fewer would share too little.
-	smallCrowd, crowdPerSecond = 64, 40
-	crowdTick                  = 50 * time.Millisecond
+	// A round with more banks than fewBanks has a crowd. For those a node makes one call of each kind in a crowdTick,
+	// which all the nodes have in common. A smaller round may be one of many in a row, and never waits for that.
+	fewBanks  = 256
+	crowdTick = 100 * time.Millisecond
 )
 
-// crowd counts a node's callers of one kind. It is guarded by the Ledger's mutex.
-type crowd struct {
-	head    int64
-	size    float64
-	sizedAt time.Time
-}
+// crowd paces a node's calls of one kind. It is guarded by the Ledger's mutex.
+type crowd struct{ calledAt time.Time }
 
-func (c *crowd) join(head int64) {
-	if head > c.head {
-		*c = crowd{head: head}
+// pause is how long the next call must wait for company. One that comes alone need not.
+func (c *crowd) pause(s *rules.State) (pause time.Duration) {
+	if r := s.Current(); r != nil && r.Banks > fewBanks && time.Since(c.calledAt) < crowdTick {
+		pause = clock.UntilTick(crowdTick)
 	}
-	const largest = smallCrowd + crowdPerSecond/4 // It is over soon after the callers have gone.
-	c.size = min(max(c.size-time.Since(c.sizedAt).Seconds()*crowdPerSecond, 0)+1, largest)
-	c.sizedAt = time.Now()
-}
-
-// pause is how long the next call should wait for company.
-func (c *crowd) pause() time.Duration {
-	if c.size <= smallCrowd {
-		return 0
-	}
-	return clock.UntilTick(crowdTick)
+	c.calledAt = time.Now().Add(pause)
+	return pause
 }

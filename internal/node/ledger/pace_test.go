@@ -10,6 +10,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/node/ledger/ledgertest"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -32,26 +33,43 @@ func arrive(callers int, call func(i int)) (longest time.Duration) {
 	return longest
 }
 
+func genesisOfACrowd() policy.Genesis {
+	g := genesis()
+	for i := range 50 {
+		g.Members = append(g.Members, policy.Member{Bank: round.Bank(fmt.Sprint("further-", i)), Cap: 1})
+	}
+	return g
+}
+
 func TestOnlyACrowdThatUploadsWaitsToShareItsReads(t *testing.T) {
-	withOpenRound(t, func(t *testing.T, store *ledgertest.Memory, healthy node) {
+	withOpenRoundOf(t, genesisOfACrowd(), func(t *testing.T, store *ledgertest.Memory, healthy node) {
 		kv, reads := newFlaky(store), new(atomic.Int64)
 		kv.revision = func(ctx context.Context, key string) (int64, error) {
 			reads.Add(1)
 			return store.Revision(ctx, key)
 		}
-		n := start(t, kv)
+		n := startFrom(t, kv, genesisOfACrowd())
 		read := func(int) { must.Get(n.SyncShared(t.Context(), n.Now())) }
 		if longest := arrive(200, read); longest > 0 {
 			t.Errorf("with no receipt in the round, one waited for %v", longest)
 		}
 		healthy.commit(receipt("bank-0"))
 		reads.Store(0)
-		if longest := arrive(400, read); reads.Load() > 100 || longest > 50*time.Millisecond {
+		if longest := arrive(400, read); reads.Load() > 30 || longest > 100*time.Millisecond {
 			t.Errorf("400 callers in 2 s made %d reads, and one waited for %v", reads.Load(), longest)
 		}
 		time.Sleep(time.Second)
-		if longest := arrive(30, read); longest > 0 {
-			t.Errorf("one of 30 that came a second later waited for %v", longest)
+		if longest := arrive(1, read); longest > 0 {
+			t.Errorf("one that came a second later waited for %v", longest)
+		}
+	})
+}
+
+func TestTheReadsOfAFewBanksWaitForNoTick(t *testing.T) {
+	withOpenRound(t, func(t *testing.T, _ *ledgertest.Memory, n node) {
+		n.commit(receipt("bank-0"))
+		if longest := arrive(250, func(int) { must.Get(n.SyncShared(t.Context(), n.Now())) }); longest > 0 {
+			t.Errorf("one waited for %v", longest)
 		}
 	})
 }
@@ -67,9 +85,10 @@ func TestReceiptsDoNotWaitForADistantLedgerTwice(t *testing.T) {
 }
 
 func TestACrowdSharesItsTransactions(t *testing.T) {
-	withOpenRound(t, func(t *testing.T, store *ledgertest.Memory, healthy node) {
-		n, txns := slowTxns(t, store, 0)
-		if longest := arrive(240, n.commitBank); txns.Load() > 100 || longest > 50*time.Millisecond {
+	withOpenRoundOf(t, genesisOfACrowd(), func(t *testing.T, store *ledgertest.Memory, healthy node) {
+		kv, txns := withSlowTxns(store, 0)
+		n := startFrom(t, kv, genesisOfACrowd())
+		if longest := arrive(240, n.commitBank); txns.Load() > 14 || longest > 100*time.Millisecond {
 			t.Errorf("240 receipts took %d transactions, and one waited for %v", txns.Load(), longest)
 		}
 		if got := len(healthy.sync().ReceiptsInView(1)); got != 240 {

@@ -29,9 +29,6 @@ type sharedReads struct {
 // SyncShared is SyncSince without the groups' own records: the view may lack
 // the receipts, checkpoints and partial sums that came after the last change of the head.
 func (l *Ledger) SyncShared(ctx context.Context, mark Mark) (*rules.State, error) {
-	l.mu.Lock()
-	l.shared.crowd.join(l.state.HeadRevision)
-	l.mu.Unlock()
 	return l.awaitMark(ctx, mark, &l.shared.wanted, &l.shared.confirmed, l.shared.kick, nil)
 }
 
@@ -43,8 +40,8 @@ func (l *Ledger) readShared(ctx context.Context) error {
 		l.mu.Lock()
 		isWanted := l.shared.wanted > max(l.shared.begun, l.shared.confirmed)
 		var pause time.Duration
-		if isTakingReceipts(l.state) { // Otherwise the crowd is waiting for an aggregate.
-			pause = l.shared.crowd.pause()
+		if isWanted && isTakingReceipts(l.state) { // Otherwise the crowd is waiting for an aggregate.
+			pause = l.shared.crowd.pause(l.state)
 		}
 		l.mu.Unlock()
 		if !isWanted {

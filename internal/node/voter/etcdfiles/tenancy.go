@@ -38,9 +38,10 @@ func (d Folder) Occupy(process uint64) (Tenancy, error) {
 
 // Check fails once the tenancy has ended.
 func (t Tenancy) Check() error {
-	f, err := os.Open(t.file) // A network file system may answer a mere Stat from its cache.
+	// A network file system may answer a mere Stat from its cache, and os.Open makes five more system calls.
+	fd, err := syscall.Open(t.file, syscall.O_RDONLY|syscall.O_CLOEXEC, 0)
 	if err == nil {
-		return f.Close()
+		return syscall.Close(fd)
 	} else if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ESTALE) {
 		return errEvicted
 	}
