@@ -331,7 +331,8 @@ func (w *waiter) heed(ctx context.Context, p api.Pulse, info *api.RoundInfo) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.avoid = p.Avoid
-	if !p.Connect || info == nil || isShort(info) { // The wait of a short round is at the replicas already.
+	// A small result comes with its manifest, and the wait of a short round is at the replicas already.
+	if !p.Connect || info == nil || isShort(info) || isOneSmallShard(info) && w.first != "" {
 		return
 	}
 	// A bank that is near usually saves too little to be worth the nodes' memory. But if the

@@ -188,10 +188,15 @@ func (s *schedule) favourFreeNode(placement []round.ReplicaSet, isHealthy func(r
 	}
 	if i < 0 && s.size > len(s.left) {
 		return true
-	} else if i < 0 { // A node that has yet to be asked, or that seems unwell, is not among the free ones.
-		if i = slices.IndexFunc(s.waiting, func(r shardRequest) bool { return s.busy[r.planned] == 0 }); i < 0 {
-			return false
-		}
+	} else if i < 0 {
+		// A node that has yet to be asked, or that seems unwell, is not among the free ones.
+		i = slices.IndexFunc(s.waiting, func(r shardRequest) bool {
+			isOtherBusy := func(name round.NodeName) bool { return name != r.planned && s.busy[name] > 0 }
+			return s.busy[r.planned] == 0 || !slices.ContainsFunc(placement[r.shard][:], isOtherBusy)
+		})
+	}
+	if i < 0 {
+		return false
 	}
 	r := s.waiting[i]
 	if replicas := placement[r.shard]; !isFree(r.planned) && slices.ContainsFunc(replicas[:], isFree) {
