@@ -28,6 +28,9 @@ func TestAttemptsFollowTheLedgersPace(t *testing.T) {
 		if deadline, _ := ctx.Deadline(); deadline.Sub(sent) < 2*shortestAttempt {
 			t.Errorf("after a call that took %v, the next was given %v", shortestAttempt, deadline.Sub(sent))
 		}
+		if late := ctx.Value(latenessKey{}).(*lateness); late.after < 2*shortestAttempt {
+			t.Errorf("after a call that took %v, the next is late after %v", shortestAttempt, late.after)
+		}
 		return nil
 	}))
 }

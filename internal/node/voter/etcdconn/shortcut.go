@@ -23,7 +23,7 @@ import (
 
 const endpointKey = "sealedsum-endpoint"
 
-func mayTakeShortcut(method string) bool {
+func isReadOrWrite(method string) bool {
 	return method == pb.KV_Range_FullMethodName || method == pb.KV_Txn_FullMethodName
 }
 
@@ -81,7 +81,7 @@ func (c *Conn) takeShortcut(endpoint string) grpc.UnaryClientInterceptor {
 		ctx context.Context, method string, request, reply any, cc *grpc.ClientConn, invoke grpc.UnaryInvoker,
 		opts ...grpc.CallOption,
 	) error {
-		if s := c.shortcut.Load(); s != nil && mayTakeShortcut(method) {
+		if s := c.shortcut.Load(); s != nil && isReadOrWrite(method) {
 			if handle, isKnown := s.handlers.Load(route{endpoint, method}); isKnown && cc.GetState() == connectivity.Ready {
 				return s.call(ctx, handle.(grpc.UnaryHandler), request.(proto.Message), reply.(proto.Message))
 			}
