@@ -33,6 +33,9 @@ const (
 	connectEvery = timing.Stall / 3
 	// connectWithin is how long a working node takes to accept one, apart from the network's delay.
 	connectWithin = 250 * time.Millisecond
+	// Thousands of banks that go from node to node keep a slow cluster from catching up (journal/a-crowd-that-waits.md).
+	// So one among manyBanks gives a pulse more time, and from its second failure in a row it pauses before each wait.
+	graceAmongMany, longestPauseAmongMany = 4 * pulseGrace, 16 * time.Second
 )
 
 // Publication is a published round whose manifest has been verified.
@@ -58,7 +61,8 @@ func (c *Cluster) Await(ctx context.Context, n round.Number, wait time.Duration)
 func (c *Cluster) AwaitAndMend(
 	ctx context.Context, n round.Number, wait time.Duration, first api.Part, resend func(context.Context, Need),
 ) (*Publication, error) {
-	w, wasClosed, askedAt := &waiter{Cluster: c, first: first}, false, c.env.Now()
+	askedAt, wasClosed := c.env.Now(), false
+	w := &waiter{Cluster: c, first: first, until: askedAt.Add(wait)}
 	mending, stopMending := context.WithCancel(ctx)
 	var mender errgroup.Group
 	mender.SetLimit(1)
@@ -69,9 +73,9 @@ func (c *Cluster) AwaitAndMend(
 		}
 		return nil
 	}
-	for until, denials := c.env.Now().Add(wait), c.backoff(); ; {
+	for until, denials := w.until, c.backoff(); ; {
 		began := c.env.Now()
-		err := w.poll(ctx, n, until)
+		err := w.poll(ctx, n)
 		isOver := !c.env.Now().Before(until)
 		isDenied := isOver && refusal.Is(err, refusal.NotPublished) && w.source != ""
 		// Two nodes have named the latest round, and so have said that it has published.
@@ -113,6 +117,7 @@ type waiter struct {
 	*Cluster
 	Publication
 	first api.Part
+	until time.Time
 	// source is the node whose word on round asked the last poll has returned, or "" if it asked none.
 	source round.NodeName
 	asked  round.Number
@@ -129,8 +134,8 @@ type waiter struct {
 	placedAround []round.NodeName
 }
 
-// poll fills in the publication if round n is published soon, and by until.
-func (w *waiter) poll(ctx context.Context, n round.Number, until time.Time) (err error) {
+// poll fills in the publication if round n is published soon, and before the wait ends.
+func (w *waiter) poll(ctx context.Context, n round.Number) (err error) {
 	w.source = ""
 	// The placement of a small update serves for its result, if that follows at once.
 	if last := w.lastPlaced(); w.info == nil && n != 0 && last.Round == n && last.Phase == round.Open &&
@@ -153,7 +158,7 @@ func (w *waiter) poll(ctx context.Context, n round.Number, until time.Time) (err
 			return err
 		}
 	}
-	return w.fetchManifest(ctx, n, w.Detail, min(until.Sub(w.env.Now()), pollFor))
+	return w.fetchManifest(ctx, n, w.Detail, min(w.until.Sub(w.env.Now()), pollFor))
 }
 
 // shardsHaveMoved reports, once for each change, that the placement names a node that should be avoided.
@@ -191,6 +196,7 @@ func (w *waiter) fetchManifest(ctx context.Context, n round.Number, detail recor
 		if name == carrier {
 			q.part = w.first
 		}
+		w.pauseAmongMany(ctx)
 		q.wait = max(until.Sub(w.env.Now()), 0) // A node that takes over from another gets only what is left.
 		return w.askAndNoteOutage(ctx, node, q)
 	}
@@ -249,6 +255,13 @@ func (w *waiter) fetchManifest(ctx context.Context, n round.Number, detail recor
 	return outcome
 }
 
+func (w *waiter) pauseAmongMany(ctx context.Context) {
+	if failed := w.failedWaits.Load(); failed > 1 && w.isAmongMany() {
+		half := min(timing.SlowRetry<<min(failed-2, 8), longestPauseAmongMany) / 2
+		w.env.Sleep(ctx, min(half+time.Duration(w.env.IntN(int(half))), w.until.Sub(w.env.Now())))
+	}
+}
+
 // manifestQuestion is what one node is asked in a wait. info may be nil, and part "".
 type manifestQuestion struct {
 	n      round.Number
@@ -289,6 +302,9 @@ func (w *waiter) askAndNoteOutage(ctx context.Context, node Node, q manifestQues
 func (w *waiter) askForManifest(ctx context.Context, node Node, q manifestQuestion) (answer shown, err error) {
 	var mu sync.Mutex
 	grace := pulseGrace << min(w.moves.Load(), 6)
+	if w.isAmongMany() {
+		grace = max(grace, graceAmongMany)
+	}
 	due, roundTrips := w.env.Now().Add(pulseGrace), time.Duration(callRoundTrips)
 	// An honest node answers when the wait is over, so pulses cannot hold a bank for much longer than that.
 	lastPulse := w.env.Now().Add(q.wait + timing.Stall)
@@ -342,6 +358,8 @@ func (w *waiter) heed(ctx context.Context, p api.Pulse, info *api.RoundInfo) {
 		go w.connectFor(context.WithoutCancel(ctx), info)
 	}
 }
+
+func (c *Cluster) isAmongMany() bool { return max(c.dealtBanks, c.lastPlaced().Banks) >= manyBanks }
 
 func (c *Cluster) isFar() bool { return c.nodes.roundTrip() > nearRoundTrip }
 

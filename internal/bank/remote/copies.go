@@ -33,6 +33,8 @@ type diskWait struct {
 	// heard has each node's last answer since enoughAt, when such answers were last enough together.
 	heard    api.Copies
 	enoughAt time.Time
+	// hasFailed is set once a node has given no answer.
+	hasFailed bool
 }
 
 // awaitDisks returns once enough nodes have signed, for each shard, that their own disk has the update.
@@ -42,8 +44,16 @@ func (c *Cluster) awaitDisks(
 	ctx context.Context, receipt *api.Receipt, first []round.NodeName, resend func(context.Context, Need),
 ) error {
 	w := &diskWait{Cluster: c, receipt: receipt, resend: resend, retry: c.backoff(), deny: map[round.NodeName]bool{}}
-	for {
-		others := slices.DeleteFunc(c.nodes.names(), func(name round.NodeName) bool { return slices.Contains(first, name) })
+	for since := c.env.Now(); ; {
+		// A bank in a crowd keeps to its replicas while they answer. Any other node would cost a handshake, and
+		// would only ask those too.
+		info := c.lastPlaced()
+		staysHome := info.Round == receipt.Round && info.Banks > fewBanks && !w.hasFailed &&
+			c.env.Now().Sub(since) < timing.Stall
+		others := slices.DeleteFunc(c.nodes.names(), func(name round.NodeName) bool {
+			return slices.Contains(first, name) || staysHome && !info.Uses(name)
+		})
+		w.hasFailed = w.hasFailed || len(first)+len(others) == 0
 		for name := range c.nodes.healthyFirst(slices.Concat(first, others)) {
 			began := c.env.Now()
 			failure := w.ask(ctx, name)
@@ -86,6 +96,7 @@ func (w *diskWait) ask(ctx context.Context, name round.NodeName) error {
 		w.deny[name] = true
 	}
 	if err != nil {
+		w.hasFailed = true
 		return err
 	}
 	copies = w.verified(w.receipt.Round, q, *copies)

@@ -30,7 +30,9 @@ func (s *Service) Collect(ctx context.Context, n round.Number, q api.CopiesQuest
 	}
 	state, _ := s.View.State()
 	if entry := s.pendingEntry(n, q.Bank); entry != nil && !s.Blobs.IsLarge(state.Rounds[n]) {
-		saving, cancel := context.WithTimeout(ctx, answerWithin)
+		// The more banks wait, the less often each has the replicas asked.
+		forOthers := time.Duration(len(state.PendingIn(entry.GroupID()))/maxBatch) * answerWithin
+		saving, cancel := context.WithTimeout(ctx, min(answerWithin+forOthers, api.MaxWait))
 		s.AwaitSaved(saving, entry)
 		cancel()
 	}

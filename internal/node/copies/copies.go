@@ -43,8 +43,10 @@ type Config struct {
 // Service is one node's part in that.
 type Service struct {
 	Config
-	readAt  atomic.Pointer[time.Time] // when canRead last read a file
-	batches batches
+	readAt atomic.Pointer[time.Time] // when canRead last read a file
+	// isSavingMany is set while saveByPieces asks about a long list.
+	isSavingMany atomic.Bool
+	batches      batches
 }
 
 // New returns a service, which strikes nothing until Run is called.

@@ -35,6 +35,12 @@ func (s *Service) saveByPieces(ctx context.Context, entry *record.Receipt) {
 	receipts, _ := state.ReceiptsOf(id)
 	group, _ := state.Group(id)
 	entries := max(slices.Index(receipts, entry)+1, group.Checkpoint)
+	if entries-state.Saved(id) > maxBatch { // Each of their banks would ask about all of them.
+		if s.isSavingMany.Swap(true) {
+			return
+		}
+		defer s.isSavingMany.Store(false)
+	}
 	var asked []api.CopiesQuestion
 	for _, pending := range receipts[state.Saved(id):entries] {
 		asked = append(asked, api.CopiesQuestion{Bank: pending.Bank, Digest: pending.Digest})

@@ -21,17 +21,26 @@ const (
 	overdueAfter = 250 * time.Millisecond
 	// maxEarlyConnections bounds the connections that waiting banks are invited to open at a node.
 	maxEarlyConnections = 2048
+	// With manyBanks, an old view more likely means a busy ledger, which their moving would make busier.
+	manyBanks = 1000
 )
 
 // pulse tells a waiting reader that this node is alive, and returns when to do so again.
 func (s *Server) pulse(c *call, state *rules.State) time.Duration {
 	s.Node.View.Ledger.Activity().Note() // An idle node's view may be too old for the next test.
 	// A node that may have missed the publication falls silent, so that its readers ask another.
-	if age, _ := s.Node.View.OutOfTouch(); age > timing.Election {
+	r, oldest := state.Rounds[c.round], timing.Election
+	isNearEnd := r != nil && s.isNearEnd(state, r)
+	if r != nil && r.Banks >= manyBanks {
+		if oldest = timing.Stall; isNearEnd {
+			oldest = 2 * timing.LedgerRequest
+		}
+	}
+	if age, _ := s.Node.View.OutOfTouch(); age > oldest {
 		return quickPulse
 	}
 	p := api.Pulse{Next: slowPulse}
-	if r := state.Rounds[c.round]; r != nil && s.isNearEnd(state, r) {
+	if isNearEnd {
 		p.Next = quickPulse
 		p.Connect = r.Banks*min(r.Shards(), api.MaxDownloadsAtOnce) <= maxEarlyConnections*len(state.Nodes)
 		// Only banks that may connect can act on the news, so the others get no extra pulse.

@@ -3,6 +3,7 @@ package ledger_test
 import (
 	"context"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
@@ -111,6 +112,33 @@ func TestAnEntryThatWasStruckOutIsNotSavedByAMarkThatPassesItsPlace(t *testing.T
 		n.commit(strike("x"), save(1))
 		if must.Get(n.IsSaved(t.Context(), read)) {
 			t.Error("a witness would sign its receipt")
+		}
+	})
+}
+
+// listedEntries counts what lists have returned.
+type listedEntries struct {
+	ledger.KV
+	count atomic.Int64
+}
+
+func (l *listedEntries) List(ctx context.Context, prefix string) ([]ledger.Entry, error) {
+	entries, err := l.KV.List(ctx, prefix)
+	l.count.Add(int64(len(entries)))
+	return entries, err
+}
+
+func TestToLearnWhetherAnEntryIsSavedANodeReadsNoOthers(t *testing.T) {
+	withOpenRound(t, func(t *testing.T, store *ledgertest.Memory, healthy node) {
+		healthy.commit(enter("z"), enter("a"), enter("m"), enter("b"), save(2))
+		kv := &listedEntries{KV: store}
+		n := start(t, kv)
+		for bank, want := range map[round.Bank]bool{"z": true, "a": true, "m": false, "b": false} {
+			entry := must.Get(n.Receipt(t.Context(), onlyGroup, bank))
+			kv.count.Store(0)
+			if isSaved := must.Get(n.IsSaved(t.Context(), entry)); isSaved != want || kv.count.Load() > 1 {
+				t.Errorf("it has listed %d records, and says that %s is saved: %t", kv.count.Load(), bank, isSaved)
+			}
 		}
 	})
 }
