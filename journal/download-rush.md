@@ -21,7 +21,7 @@ The banks took that silence for trouble, and opened more connections to ask abou
 | a limit that shrinks on loss | A bank's own narrow link loses packets too. Not built |
 | **a limit on the bytes really in flight** | A slow reader has few, so it takes up little. Each connection counts by its bytes over its round trip, against twice the rate that has lately been acknowledged |
 
-It is `transport/outflow.go`. An answer that waits gets heartbeats, so its bank sends no ping. Readers within 5 ms are never held.
+It is `transport/outflow.go`. An answer that waits gets heartbeats, so its bank sends no ping. Readers within 5 ms were never held at first, but [now are](#near-readers).
 
 ## What it gave
 
@@ -50,3 +50,43 @@ Three smaller changes at the bank were in all the builds, and were not timed apa
 - That etcd's compactions were a cost. They took 22 s by the clock, and almost no processor time: the leader was starved.
 - The first trial of the limit showed no gain. It had three generators, and plain TCP then showed that one of them could take in only 200 MB/s.
 - That ending the retransmissions would halve the download. Packets that are dropped early cost the links little.
+
+## Near readers
+
+On six machines in one place, the ledger stalled for up to 4 s while 300 banks fetched 34 MB each, and [held an election](ledger-failover.md#following-the-round-trip). Those readers were near, so all 1,800 answers went at once.
+Raft's messages then wait behind them twice: in the link's queue, and among the goroutines that want a processor.
+
+A near reader now counts as 5 ms away, which lets 16 large answers go at a time, or more on a link that has shown that it can. An answer also counts while it waits for the processor.
+Bytes count for at most 16 times their real rate, so that slow readers with long queues at their own end cannot take all the turns.
+
+These are three alternating runs of that download on an idle machine. All traffic shared one queue of 20 Gbit/s and 200 MB, in which the 10.1 GB need 4.05 s. The new side also has the next section's change.
+
+| | before | after |
+| --- | --- | --- |
+| the slowest of ten linearizable reads a second, s | 0.68, 0.70, 1.10 | **0.14, 0.15, 0.17** |
+| packets dropped | 32,000; 26,000; 31,000 | **0** |
+| p99 added wait, s | 4.20, 4.10, 4.25 | 4.88, 4.69, 4.46 |
+| GB through the queue, with four uploads | 12.6 | 13.3 |
+| the nodes' core-seconds | 28, 29, 30 | 36, 34, 36 |
+
+So the ledger stays quick, but **the download took a tenth longer** there. We did not find what the further 0.7 GB are, which explain half of that. The banks made about as many requests.
+
+## Each node by its speed
+
+A node that had finished its own shards left its place in the bank's window to a second request at a busy node. That tied shards to the slowest node, and cost a handshake.
+Now such a shard waits for whichever of its replicas is free first. A free node also helps the one that is furthest behind before it finishes its own shards, since in the end only two others could.
+
+These are from a model of one bank with 48 shards, in `remote/schedule_test.go`. They are its time over the least that the speeds allow.
+
+| the six nodes' speeds | before | helping early | and no second request |
+| --- | --- | --- | --- |
+| equal | 1.00 | 1.00 | 1.00 |
+| one at a half | 1.38 | 1.38 | 1.15 |
+| two neighbours at a half | 1.25 | 1.04 | 1.04 |
+| three neighbours at a half | 1.31 | 1.31 | 1.31 |
+| one at a fifth | 2.49 | 2.06 | 1.08 |
+| rising from 1 to 1.9 | 1.26 | 1.24 | 1.09 |
+
+Three slow neighbours gained nothing. A bank does not yet hold back its last shards from a slow node that is free.
+
+**What stands in the way** is the price of a byte. In a local profile the cipher was two fifths of what serving costs, the write to the kernel two fifths, and a copy inside TLS a tenth. Together that was about 0.8 core-seconds a GB, and the separate machines' network takes another 2 to 2.7.

@@ -8,7 +8,7 @@ At the same time a quick round waited for two timers: a read or a receipt was he
 ## What changed
 
 - **A call waits 2 ms at most for the one before it.** That still joins a burst at a near ledger.
-- **A crowd waits for a tick of 50 ms** that all nodes share (`ledger/pace.go`). A crowd is over 40 callers a second at one node, after 64 more than that since the head changed. So a quick round is never one.
+- **A crowd waits for a tick** that all nodes share (`ledger/pace.go`). At first that was 50 ms, and a crowd was over 40 callers a second at one node, after 64 more than that since the head changed. [The present rule](#one-call-a-tick) is simpler.
   Only receipts and the reads of banks that upload are paced. Downloads, marks, reports and closes are not.
 - **One read confirms all of a node's streams.** A member confirms one batch of reads at a time with its leader, so a read for each stream often cost two round trips. This was not timed by itself.
 
@@ -35,9 +35,28 @@ with the present pacing and that day's changes to the banks' calls and the third
 The first form paced from 16 calls a second, and downloads too. With 400 banks it made the median receipt 0.07 s later, and the added wait rose from 0.8 to 1.3 s to between 1.0 and 1.5. That was too much for 6%, hence the present limits.
 The runs with 600 and 900 banks, on starved nodes, had no election.
 
+## One call a tick
+
+The counters showed why the gain was small: 450 banks still caused 0.85 transactions each. In `node-banks.toml` a node has 60 callers a second, so it called them a crowd only after 3 of the round's 5 s.
+Now the round decides. With over 256 banks, a node makes one read and one write in each 100 ms, and a caller that comes alone goes at once. That left 0.34 transactions for a bank, and 0.85 of the processor time, in single runs on a busy machine.
+Those runs also have a cheaper look at the voter's tenancy file, which had been 1.9% of the profile.
+
+These are three alternating runs of `node-banks.toml` on an idle machine of 32 cores, with the data on its disk. The new side has all that day's changes to the main path.
+
+| | c092c165 | now | ratio of the medians |
+| --- | --- | --- | --- |
+| ms for a bank, with two cores for each node | 15.5, 14.2, 13.9 | 7.0, 6.8, 7.4 | **0.49** |
+| the same, with twelve cores for the nodes and the generator | 18.3, 18.2, 17.5 | 8.7, 8.8, 9.5 | **0.48** |
+| requests for a bank | 14.7 | 8.8 | |
+| syncs for a bank: the store; the ledger | 2.7; 3.1 | 2.2; 0.8 | |
+| median receipt wait in a round, s | 0.02 to 0.14 | 0.32 to 0.36 | |
+| p99 added wait in a round, s | 0.44 to 0.73 | 0.36 to 0.52 | |
+
+So the target of 0.6 is met, and the price is 0.3 s before a receipt. That includes the wait for the sum that takes the update to its third disk.
+
 ## What is left
 
-The profile of 600 banks is flat. Some rows overlap.
+The profile of 600 banks was flat before that rule, and still is. Some rows overlap.
 
 | | share |
 | --- | --- |
@@ -53,4 +72,4 @@ The next steps are fewer requests for each bank, and one signature of a witness 
 **An idle voter still costs 25 ms a second**, and a leader 38, before these changes and after. By the profile, about half is Raft's heartbeat of 100 ms and the wake-ups for it. A sixth or more is TLS handshakes, which we put down to etcd's prober: it makes one with each peer every 4 s and has no setting.
 Since followers probe the leader themselves, the heartbeat could be 250 ms. That was not tried. It also decides how soon a wrong suspicion ends and a restarted voter is fed, so it needs all the voters' long tests.
 
-**The ledger's client still cancels a late attempt** before it makes the next, after three times the usual time and 1 s at least. Two at once would need calls that share no variables. An election no longer waits for that timer.
+**The ledger's client no longer cancels a late read or write.** It sends it again beside the first (`etcdconn/second.go`). We had thought that this needed callers that share no variables, but below them, in gRPC's interceptor, each call has its own reply. The gain was not timed.

@@ -94,3 +94,4 @@ A test that was wrong may be replaced only by one as strict, and somebody else m
 - [Changed tests: the third copy](third-copy.md)
 - [Changed tests: short rounds](short-rounds.md)
 - [Changed tests: larger shards](larger-shards.md)
+- [Changed tests: a crowd's calls to the ledger](a-crowds-calls.md)

@@ -68,7 +68,10 @@ func startOwnMember(t *testing.T) *ownMember {
 	t.Cleanup(func() { m.server.Stop(); m.conn.Close() })
 	must.Do(m.conn.SetEndpoints([]string{"http://" + listener.Addr().String()}))
 	m.client, _ = m.conn.Client()
-	first, second := must.Get(m.client.Get(t.Context(), "key")), must.Get(m.client.Get(t.Context(), "key"))
+	first := must.Get(m.client.Get(t.Context(), "key"))
+	// gRPC lets a call through a moment before it calls the connection ready.
+	m.client.ActiveConnection().WaitForStateChange(t.Context(), connectivity.Connecting)
+	second := must.Get(m.client.Get(t.Context(), "key"))
 	if first.Count != 1 || second.Count != 0 {
 		t.Fatalf("of the first two reads, %d and %d used the network", first.Count, second.Count)
 	}
