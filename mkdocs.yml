@@ -69,6 +69,7 @@ nav:
           - python/sealedsum.md
           - python/sealedsum.torch.md
           - python/sealedsum.transformers.md
+          - python/sealedsum.trees.md
           - python/sealedsum.flower.md
           - python/sealedsum.flare.md
           - python/sealedsum.privacy.md

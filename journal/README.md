@@ -216,6 +216,9 @@ Entries are not updated when later work changes a figure or [a word](places.md#o
 | [letters](letters.md) | joining, renewal and new keys with no secret carried by hand; encrypted kits |
 | [models](models.md) | several models with the same kits, and new shapes |
 | [exact-sums](exact-sums.md) | whole numbers through the compact profile, with no error |
+| [boosted-trees](boosted-trees.md) | XGBoost's trees at one sum each: bins, the compiled kernel, accuracy, speed and limits |
+| [what-histograms-show](what-histograms-show.md) | two attacks on single customers, and the noise, clipping and floor that stop them |
+| [jobs-of-trees](jobs-of-trees.md) | members, restarts and trials without an operator, from masks and a roll call |
 | [statistics](statistics.md) | moments and quantiles with no known range, mixed questions, and metrics in Flower and FLARE |
 | [privacy-budget](privacy-budget.md) | an account for Opacus that no restart can reset, and whose noise no shared seed can predict |
 | [personalization](personalization.md) | four ways to split real data among banks, and what private heads gain in each |

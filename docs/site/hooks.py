@@ -47,6 +47,7 @@ def on_files(files: Files, config: MkDocsConfig) -> Files:
     for path in (REPOSITORY / "python/src/sealedsum").glob("[a-z]*.py"):
         files.append(module_page(config, f"sealedsum.{path.stem}"))
     files.append(module_page(config, "sealedsum"))
+    files.append(module_page(config, "sealedsum.trees"))
     return files
 
 

@@ -2,6 +2,7 @@
 
 A test that was wrong may be replaced only by one as strict, and somebody else must check that. These are the verdicts.
 
+- [Changed tests: boosted trees](trees.md)
 - [Changed tests: revocations, and two operators](undo.md)
 - [Changed tests: whole sums, and FLARE's sites](sums-and-flare.md)
 - [Changed tests: the resident client, and the limits of training](resident-client-and-limits.md)

@@ -16,7 +16,7 @@ class Objective:
 
     metrics: tuple[str, ...] = ("rmse", "mae")
     """The default comes first."""
-    labels = "finite numbers"
+    labels = "within ±1e15"
     outputs = 1
     has_classes = False
 
@@ -47,7 +47,7 @@ class Objective:
         return {}
 
     def check(self, y: Floats, what: str) -> None:
-        if not (np.abs(y) < 1e18).all() or not self.takes(y):
+        if not (np.abs(y) < 1e15).all() or not self.takes(y):
             raise BadUpdate(f"for {self.settings.objective}, {what} must be {self.labels}, with none missing")
 
 
@@ -128,7 +128,7 @@ class Softmax(Objective):
 
 class Poisson(Objective):
     metrics: tuple[str, ...] = ("poisson-nloglik", "rmse", "mae")
-    labels = "finite and not negative"
+    labels = "from 0 to 1e15"
 
     def takes(self, y: Floats) -> bool:
         return bool((y >= 0).all())
@@ -155,7 +155,7 @@ class Poisson(Objective):
 
 class Gamma(Poisson):
     metrics = ("gamma-deviance", "rmse", "mae")
-    labels = "finite and above 0"
+    labels = "above 0 and below 1e15"
 
     def takes(self, y: Floats) -> bool:
         return bool((y > 0).all())
