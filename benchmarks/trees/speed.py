@@ -11,6 +11,7 @@ import multiprocessing
 import os
 import resource
 import signal
+import sys
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager, nullcontext
@@ -121,7 +122,7 @@ def main() -> None:
         tables.payments(0, args.rows * 5 // 3, args.features), args.banks, 0, args.ratio
     )
     with nullcontext(Path(args.cluster)) if args.cluster else new_cluster(args) as cluster:
-        print(json.dumps(vars(args) | run(cluster, books, test, args)))
+        print(*sys.argv[1:], json.dumps(run(cluster, books, test, args)))
 
 
 if __name__ == "__main__":
