@@ -12,11 +12,12 @@ from pathlib import Path
 import numpy as np
 import pytest
 import xgboost
+from safetensors.numpy import save_file
 
 import sealedsum
 from example_apps import EXAMPLES
 from played_cluster import PlayedCluster, at_each
-from support import PATIENCE_S, command, eventually, run_guide, stopped
+from support import PATIENCE_S, command, eventually, restore, run_guide, stopped
 
 LAYOUT = sealedsum.trees.layout(features=3, max_depth=2)
 
@@ -73,6 +74,23 @@ def test_a_killed_bank_killed_nodes_and_an_abandoned_round_change_nothing(tmp_pa
             first.status().open_round,
         )
         assert [train(first, 0), *models] == undisturbed(tmp_path, 3)
+
+
+def test_a_restore_from_a_backup_and_a_new_shape_change_nothing(tmp_path: Path) -> None:
+    save_file(sealedsum.trees.layout(features=5, max_depth=4), wider := tmp_path / "wider.safetensors")
+    with sealedsum.local_cluster(LAYOUT, banks=3) as cluster:
+        operator = f"--kit={cluster.operator_kit}"
+        events = {
+            2: lambda: command("backup", operator, "--out", tmp_path / "backup"),
+            4: lambda: restore(cluster, tmp_path / "backup"),
+            8: lambda: command("model", "reshape", operator, "default", wider),
+        }
+
+        def disturb(progress):
+            events.pop(progress.rounds, lambda: None)()
+
+        models = at_each(cluster.banks(), lambda bank, i: train(bank, i, progress=i == 0 and disturb))
+        assert not events and models == undisturbed(tmp_path, 3)
 
 
 def test_with_key_holders_a_member_that_is_away_is_named_and_then_joins(tmp_path: Path) -> None:

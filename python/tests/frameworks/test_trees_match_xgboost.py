@@ -238,6 +238,39 @@ def test_labels_of_any_size_are_fitted_in_the_cells_of_a_large_federation(tmp_pa
     np.testing.assert_allclose(margins(ours, x) / scale, margins(pooled(params, x, signal, 4), x), atol=1e-3)
 
 
+@pytest.mark.filterwarnings("error::RuntimeWarning")
+@pytest.mark.parametrize(
+    ("params", "y", "expected"),
+    [
+        (BINARY, 0, 0),
+        (BINARY | {"lambda": 0, "min_child_weight": 0, "eta": 1}, 1, 1),
+        ({}, 7, 7),
+        ({"objective": "count:poisson"}, 0, 0),
+        ({"objective": "multi:softmax", "num_class": 4}, 2, 2),
+    ],
+)
+def test_labels_that_never_vary_are_predicted(banks, params, y, expected):
+    x = table(rows=300)[0]
+    model = train_together(banks, params, x, np.full(300, y), num_boost_round=3, valid=(x[:1], np.array([y])))
+    np.testing.assert_allclose(model.predict(matrix(x)), expected, atol=1e-4)
+
+
+def test_pandas_types_and_many_categories(banks):
+    random = np.random.default_rng(0)
+    codes, flag, count = (
+        np.minimum(random.zipf(1.5, ROWS), 5000),
+        random.random(ROWS) < 0.5,
+        np.arange(ROWS) % 7,
+    )
+    x = pd.DataFrame({0: pd.Categorical(3 * codes, range(0, 15_003, 3)), "flag": flag, "größe": count})
+    x["größe"] = x["größe"].astype("Int64").mask(count == 3)
+    x['a "b"\\\t'] = pd.Categorical.from_codes(flag.astype(int), ["Zürich", "東京"])
+    x["flag"] = codes == 1
+    y = pd.Series(2.0 * (codes == 2) + flag + (count == 3), index=np.arange(ROWS)[::-1])
+    model = train_together(banks, {"max_depth": 3, "eta": 0.5}, x, y, num_boost_round=12)
+    assert np.abs(model.predict(matrix(x)) - y.to_numpy()).mean() < 0.03
+
+
 def test_a_total_that_outgrows_its_unit_is_summed_again(tmp_path, monkeypatch):
     x, signal = table()
     expected = train_together(

@@ -42,7 +42,8 @@ def build(model: Model, schema: Schema) -> xgboost.Booster:
     forest["tree_info"] = list(range(outputs)) * rounds
     forest["iteration_indptr"] = list(range(0, rounds * outputs + 1, outputs))
     forest["gbtree_model_param"]["num_trees"] = str(rounds * outputs)
-    booster = xgboost.Booster({"nthread": settings.nthread}, model_file=bytearray(json.dumps(file).encode()))
+    text = json.dumps(file, ensure_ascii=False)  # XGBoost's parser does not decode escapes such as \u00f6.
+    booster = xgboost.Booster({"nthread": settings.nthread}, model_file=bytearray(text.encode()))
     if settings.early_stopping_rounds:
         booster.set_attr(
             best_iteration=str(rounds - 1),
