@@ -5,7 +5,10 @@ import (
 	"context"
 	"crypto/hmac"
 	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -66,8 +69,13 @@ func (b *Bank) checkStartedAs(ctx context.Context, first *record.Manifest, s sta
 	return nil
 }
 
-// A start's tag has a keyed hash of each of its three parts. These are where they end.
+// A start's tag has a keyed hash of each of its first three parts. These are where they end.
 const outlineEnd, typesEnd, valuesEnd = 11, 16, 28
+
+// Its sizes are added to the end of the outline's hash, which hides them from the nodes. Each has two bytes.
+const sizesStart, sizesTolerance = 5, 16
+
+var withSizes = regexp.MustCompile(`^((?:[0-9a-f]{64}/){2}[0-9a-f]{64})/([0-9a-f]{12})0*$`)
 
 // foreign ends the tag of a start that is not the founder's. A bank that signs no tag has the founder's.
 const foreign = "away"
@@ -81,23 +89,45 @@ func keyedHash(key *ckks.Key, text string) []byte {
 
 func (s start) under(key *ckks.Key) round.Hash {
 	hash := func(part string) []byte { return keyedHash(key, "start "+part) }
-	outline, rest, _ := strings.Cut(s.name, "/")
+	name, sizes := s.name, []byte(nil)
+	if parts := withSizes.FindStringSubmatch(name); parts != nil {
+		name = parts[1]
+		sizes, _ = hex.DecodeString(parts[2])
+	}
+	outline, rest, _ := strings.Cut(name, "/")
 	types, _, _ := strings.Cut(rest, "/")
-	tag := slices.Concat(hash(outline)[:outlineEnd], hash(types)[outlineEnd:typesEnd], hash(s.name)[typesEnd:])
+	tag := slices.Concat(hash(outline)[:outlineEnd], hash(types)[outlineEnd:typesEnd], hash(name)[typesEnd:])
+	for i := 0; i < len(sizes); i += 2 {
+		slot := tag[sizesStart+i:]
+		binary.BigEndian.PutUint16(slot, binary.BigEndian.Uint16(slot)+binary.BigEndian.Uint16(sizes[i:]))
+	}
 	if s.isForeign {
 		copy(tag[valuesEnd:], foreign)
 	}
 	return round.Hash(tag)
 }
 
-// areAlike compares exactly if both banks hold their weights in the same types, and otherwise by their outlines.
+// areAlike compares exactly if both banks hold their weights in the same types, and otherwise by their outlines
+// and sizes.
 func areAlike(a, b round.Hash) bool {
 	end := valuesEnd
 	if hasMeanings(a) || hasMeanings(b) {
 		end = meaningsStart
 	}
-	return bytes.Equal(a[:end], b[:end]) || a != record.AsQuestion(a) &&
-		bytes.Equal(a[:outlineEnd], b[:outlineEnd]) && !bytes.Equal(a[:typesEnd], b[:typesEnd])
+	agree := func(from, to int) bool { return bytes.Equal(a[from:to], b[from:to]) }
+	switch {
+	case a == record.AsQuestion(a) || b == record.AsQuestion(b):
+		return agree(0, end)
+	case agree(outlineEnd, typesEnd):
+		return agree(0, sizesStart) && agree(typesEnd, end)
+	}
+	for i := sizesStart; i < outlineEnd; i += 2 {
+		gap := int16(binary.BigEndian.Uint16(a[i:]) - binary.BigEndian.Uint16(b[i:]))
+		if gap < -sizesTolerance || gap > sizesTolerance {
+			return false
+		}
+	}
+	return agree(0, sizesStart)
 }
 
 // checkOneStart refuses an average of whole weights whose banks did not start alike.

@@ -45,12 +45,39 @@ The last four have no test of their own, since the product is given the same val
 **A checkpoint of 51b61273 has no marks** ([253](bugs/253-a-backbone-that-is-not-marked-frozen.md)). A tensor in it that differs from the program's is an old pretrained layer, or a trained one. Even one that is frozen now may have been trained before.
 It must open whole, as `test_a_checkpoint_without_marks_opens_whole_since_all_of_it_may_be_trained` shows. Training tells the two apart, and the refusal then comes before anything is sent.
 
-## What is still open
+## Starts in different types
 
-Each has a fix left to try, and a test that is expected to fail.
+These were compared only by their signs, so a layer that one bank had scaled was blended in. No hash is the same for all three types, since their rounding intervals overlap in a chain.
 
-- **Starts in different types are compared by their signs.** No hash is the same for all three types, since their rounding intervals overlap in a chain.
-  A tag could carry one hash for each type of 16 bits, which would settle float32 against either. That changes the 20 bytes that banks sign, and the stored starts.
-  The test is `test_starts_that_differ_only_in_size_are_refused_if_the_banks_have_different_types`.
-- **A copy that comes back within the optimizer's step** passes the first gradient. One honest step near convergence lands in the same place, so values cannot tell.
-  Stepping a deep copy of the optimizer from shifted weights could, for a copy in its state. The test is `test_an_optimizer_that_computes_the_weights_from_unknown_state_is_refused`.
+| option | verdict |
+| --- | --- |
+| Refuse different types | It stops right programs, and only after round 1 |
+| One hash for each type of 16 bits | It is exact for float32 against either, and says nothing of float16 against bfloat16. So it needs the next option beside it |
+| **Sizes that are compared with a tolerance** | Built. It is one rule for every mixture of types |
+
+Each bank takes the logarithm of each tensor's mean magnitude, in units of 1/512 of a doubling. Rounding to bfloat16 moves that by 3 units at most. The tag carries their mean, and two sums with fixed random factors, divided by the square root of their number.
+They are added to six bytes of the keyed hash of the signs, so nodes see only the differences between banks, and stored tags compare as before. The client allows 16 units, or 2.2%.
+The mean can never refuse a common start. Nor can the sums with up to 15 tensors, and with more it would take many constant tensors that all round as badly as they can.
+
+What still passes has every sign in common, and sizes within the tolerance. With 300 tensors, a single one must differ by about half to be seen. A pinned digest or `initial=` is exact.
+
+## A copy that comes back within a step
+
+This passes the first gradient. An honest step can land in the same place: with one step in a round, that is what convergence looks like. So values cannot tell.
+
+| option | verdict |
+| --- | --- |
+| Step a deep copy of the optimizer from shifted weights | A copy loses the optimizer's attributes, doubles its memory, and cannot see a copy in the program's own loop |
+| Refuse any step that goes back | It stops Newton's method, and every foreign optimizer at convergence |
+| Shift the weights in every round | It changes every program's training |
+| **Shift one value, once, after a step has gone back** | Built, in `_first_steps.py` |
+
+The shift is made after that weight's gradient is known, so no honest step can answer it, however fast it converges. A step that starts from a copy loses it. An honest one keeps it, and it is then taken off.
+A step of PyTorch's own is never suspected. Nor is a solver that computes several gradients within its step.
+
+The first version shifted at the very next gradient. With accumulated gradients, Newton's method then saw the shift and undid it: it was refused, or ended 0.75 away in that value.
+Now an optimizer's hooks bracket its step. A loop with no optimizer gets the shift at the last gradient of the next round, by the count of the round before.
+
+There, and with one step in a round, the refusal comes a round later, so one update with an undone average is sent. An optimizer with state is refused at once if its step back is four times as long as its whole last round.
+A copy that stays within four steps of the average is not noticed until it has drifted further, and undoes no more than that.
+The tests are `test_a_copy_outside_any_optimizer_is_refused` and its neighbours. None has been run with FSDP2.

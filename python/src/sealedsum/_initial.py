@@ -2,6 +2,7 @@
 
 import hashlib
 import json
+import math
 import os
 import re
 from collections.abc import Iterator, Mapping
@@ -23,6 +24,8 @@ from sealedsum.errors import BadRequest, BadUpdate
 FLOATS = ("F64", "F32", "F16", "BF16")
 START = FIRST + "/digest"
 """The name under which the last update keeps the `start_of` the weights that it was trained from."""
+VALUES_ROW = 2
+UNITS_TO_DOUBLE, LEAST_FLOAT16 = 512, 2.0**-14
 INDEX = "[!.]*.safetensors.index*.json"
 """A variant, such as "fp16", comes before the last dot."""
 
@@ -41,18 +44,34 @@ def digest_of(base: Tensors) -> str:
 
 
 def start_of(base: Tensors, parameters: list[str], types: str = "") -> NDArray[np.float32]:
-    """Returns the bytes of three hashes, as a tensor: of the parameters' signs, their types and their values.
+    """Returns rows of bytes: hashes of the parameters' signs, types and values, and then their sizes.
 
-    Banks that hold the same weights in different types can compare only the signs, which no rounding changes.
-    Buffers are left out, since they may be each bank's own.
+    Banks that hold the same weights in different types compare the signs, which no rounding changes, and the
+    sizes, which it hardly does. Buffers are left out, since they may be each bank's own.
     """
-    signs, values = hashlib.sha256(), hashlib.sha256()
+    signs, values, sizes = hashlib.sha256(), hashlib.sha256(), []
     for name in sorted(trained(base).keys() & set(parameters)):
+        total = 0.0
         for block in _values.blocks(base[name]):
             signs.update(np.packbits(np.signbit(block)).data)
             values.update(block.data)
-    hashes = signs, hashlib.sha256(types.encode()), values
-    return np.array([list(hash.digest()) for hash in hashes], np.float32)
+            total += float(np.abs(block).sum())
+        sizes.append(total / max(math.prod(base[name].shape), 1))
+    rows = signs.digest(), hashlib.sha256(types.encode()).digest(), values.digest(), _sketch(sizes)
+    return np.array(list(map(list, rows)), np.float32)
+
+
+def _sketch(sizes: list[float]) -> bytes:
+    """Returns the mean of the sizes' logarithms, and two sums of them with fixed random factors.
+
+    Rounding moves each logarithm by 3 units at most, and the client allows 16. See client/start.go.
+    """
+    count = max(len(sizes), 1)
+    logarithms = UNITS_TO_DOUBLE * np.log2(np.nan_to_num(sizes, posinf=0) + LEAST_FLOAT16)
+    drawn = np.frombuffer(hashlib.shake_256(b"sizes").digest(2 * len(sizes)), np.int8).reshape(2, -1)
+    factors = np.copysign(0.75, drawn) + drawn / 256
+    sums = [logarithms.sum() / count, *(factors @ logarithms / math.sqrt(count))]
+    return b"".join((round(one) % 2**16).to_bytes(2, "big") for one in sums).ljust(32, b"\0")
 
 
 def narrow_types(tensors: Tensors) -> str:

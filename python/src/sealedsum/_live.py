@@ -3,26 +3,22 @@
 A model that is given to a second `SharedBase`, as by a second `Trainer.train()`, may no longer be untrained.
 """
 
-from collections.abc import Callable, Container, Iterable
-from functools import partial
+from collections.abc import Container, Iterable
 from pathlib import Path
 from typing import Any
 from weakref import ref
 
 import torch
 from torch.optim.optimizer import register_optimizer_step_post_hook, register_optimizer_step_pre_hook
-from torch.utils.hooks import unserializable_hook
 from torch.utils.weak import WeakIdKeyDictionary
 
 from sealedsum._bank import Bank
-from sealedsum._optimizers import NEAR, sample
+from sealedsum._first_steps import FirstSteps
 from sealedsum._sharded import Sharded
 from sealedsum._tensors import Tensors
-from sealedsum.errors import BadRequest
 
 _uses: Any = WeakIdKeyDictionary()
 """For each tensor, by the checkpoint of each bank and model that has had it: its base, or None if private."""
-ROUNDING, LASTED = 2**-8, 0.95
 
 
 class LiveBase:
@@ -35,52 +31,7 @@ class LiveBase:
         self.is_trained = False
         """Whether they may have other values than initial ones, through training or a round's result."""
         self._writes = self._count_writes()
-        self._hooks: list[Any] = []
-        self.watch()
-
-    def sample(self) -> torch.Tensor:
-        return torch.cat([torch.zeros(0), *map(sample, self.parameters())])
-
-    def watch(self, replaced: torch.Tensor | None = None) -> None:
-        """Samples the weights now, and at training's first gradient. Those now may have replaced others."""
-
-        self._unhook()
-        own, trained = ref(self), [one for one in self.parameters() if one.requires_grad]
-        self._replaced, self._given, self._at_first_gradient = replaced, self.sample(), torch.zeros(0)
-
-        @unserializable_hook  # type: ignore[untyped-decorator]
-        def hook(_: object) -> None:
-            if base := own():
-                base.note_gradient()
-
-        self._hooks = [one.register_hook(hook) for one in trained if not hasattr(one, "to_local")]
-
-    def note_gradient(self) -> None:
-        if not len(self._at_first_gradient):
-            self._unhook()
-            self._at_first_gradient = self.sample()
-
-    def _unhook(self) -> None:
-        while self._hooks:
-            self._hooks.pop().remove()
-
-    def check_began_as_given(self, *, is_start: bool) -> None:
-        """A change to most weights that came before any gradient, and that has lasted, was no training."""
-        given, early, now = self._given, self._at_first_gradient, self.sample()
-        if not given.shape == early.shape == now.shape:
-            return
-        is_other = ~torch.isclose(early, given, rtol=ROUNDING, atol=0)  # The model may have a new type.
-        if is_start and is_other.float().mean() > 0.5 and now.dist(early) < LASTED * now.dist(given):
-            raise BadRequest(
-                "other weights were loaded after SharedBase had noted the initial ones, so they would be "
-                "averaged unchecked: load them before you make SharedBase, or pass initial="
-            )
-        own = self._replaced
-        if own is not None and own.shape == now.shape and early.dist(own) < NEAR * given.dist(own):
-            raise BadRequest(
-                "the program has put its own copy of the weights back before training, which undoes each "
-                "average: train the weights that the model was given, or make the copy anew in each round"
-            )
+        self.steps = FirstSteps(self._parameters)
 
     def parameters(self) -> list[Any]:
         return [one for reference in self._parameters if (one := reference()) is not None]
@@ -103,15 +54,24 @@ class LiveBase:
         return self._writes != self._count_writes() and not self.is_overwritten
 
 
-def _tell_bases(tell: Callable[[LiveBase], None], optimizer: torch.optim.Optimizer, *_: object) -> None:
+def _bases_of(optimizer: torch.optim.Optimizer) -> set[LiveBase]:
     stepped = (one for group in optimizer.param_groups for one in group["params"])
-    for base in {base for one in stepped for base in _uses.get(one, {}).values() if base}:
-        tell(base)
+    return {base for one in stepped for base in _uses.get(one, {}).values() if base}
 
 
-# FSDP2 computes its gradients for other tensors, so only a step shows that they have come.
-register_optimizer_step_pre_hook(partial(_tell_bases, LiveBase.note_gradient))
-register_optimizer_step_post_hook(partial(_tell_bases, LiveBase.note_training))
+def _before_step(optimizer: torch.optim.Optimizer, *_: object) -> None:
+    for base in _bases_of(optimizer):
+        base.steps.before_step(optimizer)
+
+
+def _after_step(optimizer: torch.optim.Optimizer, *_: object) -> None:
+    for base in _bases_of(optimizer):
+        base.steps.after_step(optimizer)
+        base.note_training()
+
+
+register_optimizer_step_pre_hook(_before_step)
+register_optimizer_step_post_hook(_after_step)
 
 
 class Uses:

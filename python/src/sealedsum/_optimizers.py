@@ -35,11 +35,11 @@ def search() -> None:
     for kind in kinds:
         kinds += kind.__subclasses__()
     # A list of all objects would break any tuple that another thread is still building.
-    found = gc.get_referrers(*foreign) if (foreign := set(filter(_is_foreign, kinds))) else []
+    found = gc.get_referrers(*foreign) if (foreign := set(filter(is_foreign, kinds))) else []
     _is_searched.update({one: True for one in found if type(one) in foreign})
 
 
-def _is_foreign(kind: type) -> bool:
+def is_foreign(kind: type) -> bool:
     """None of PyTorch's own optimizers goes back to a copy."""
     return not kind.__module__.startswith("torch.")
 
@@ -53,7 +53,7 @@ def _known() -> list[Any]:
 
 def _state_for(optimizer: Any, weights: list[Any]) -> Iterator[tuple[str, Any, Any]]:
     """Yields the key of each state that is shaped like its weight, and those two."""
-    states = vars(optimizer).get("state", {}) if _is_foreign(type(optimizer)) else {}
+    states = vars(optimizer).get("state", {}) if is_foreign(type(optimizer)) else {}
     for weight in weights:
         for key, kept in list(states.get(weight, {}).items()):
             if torch.is_tensor(kept) and kept.shape == weight.shape:
@@ -99,7 +99,7 @@ def _keeper_of(weights: list[Any], round: int) -> str | None:
         for key, kept, weight in _state_for(optimizer, weights):
             if key not in HARMLESS and not _can_follow(optimizer, key):
                 pairs.setdefault(key, []).append((kept, weight))
-        if _is_foreign(type(optimizer)):  # It may have a list of copies, in the order of its weights.
+        if is_foreign(type(optimizer)):  # It may have a list of copies, in the order of its weights.
             for name, kept in vars(optimizer).copy().items():
                 if [one.shape for one in _tensors_in(kept)] == [one.shape for one in tensors]:
                     both = zip(_tensors_in(kept), tensors, strict=True)

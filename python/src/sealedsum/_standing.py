@@ -12,7 +12,7 @@ from sealedsum import _fedadam, _initial, _values
 from sealedsum._carried import ROOM
 from sealedsum._checkpoint import Checkpoint
 from sealedsum._fedadam import FedAdam
-from sealedsum._initial import START
+from sealedsum._initial import START, VALUES_ROW
 from sealedsum._values import Base, Block, Values, mapped
 
 ABOVE_ZERO = 0.05
@@ -92,7 +92,7 @@ def is_from_another_start(standing: Standing, update: Checkpoint, parameters: li
         return False
     noted, fresh = update.tensors, added(standing.base, update.tensors)
     both = [name for name in parameters if name not in fresh]
-    if _values.same(_digest(standing.base, both), np.asarray(noted[START])[-1]):
+    if _values.same(_digest(standing.base, both), np.asarray(noted[START])[VALUES_ROW]):
         return False
     return not all(_values.same(noted.get(f"{START}/{n}"), _digest(standing.base, [n])) for n in both)
 
@@ -121,7 +121,7 @@ def carry_over(current: Base, new: Base) -> Base:
 
 
 def _digest(base: Base, names: list[str]) -> Block:
-    return np.asarray(_initial.start_of({name: base[name] for name in names}, names)[-1])
+    return np.asarray(_initial.start_of({name: base[name] for name in names}, names)[VALUES_ROW])
 
 
 def _reach_of(base: Base) -> dict[str, float]:

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from typing import Any
 
 import numpy as np
 import pytest
@@ -10,6 +11,7 @@ from torch import nn
 
 import sealedsum
 from sealedsum import BadUpdate, Bank
+from sealedsum._initial import start_of
 from sealedsum.torch import SharedBase, shared_tensors
 from support import PATIENCE_S, assert_close, average, eventually
 
@@ -86,13 +88,32 @@ def test_a_common_start_passes_if_the_banks_have_it_in_different_types() -> None
     assert not any(refusals([make(0).half(), make(0).to(torch.bfloat16)], [0, 0], 1e-3))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the rest of bug 248")
 @pytest.mark.usefixtures("idle_banks")
 def test_starts_that_differ_only_in_size_are_refused_if_the_banks_have_different_types() -> None:
     larger = make(0).half()
     for weight in larger.parameters():
         weight.data *= 1.25
     assert all(refusals([make(0), larger], [0, 0], 1e-3))
+
+
+@pytest.mark.usefixtures("idle_banks")
+def test_one_layer_of_another_size_is_refused_in_any_types() -> None:
+    smaller: Any = make(0)
+    smaller[2].weight.data *= 0.9
+    assert all(refusals([make(0).half(), smaller.to(torch.bfloat16)], [0, 0], 1e-3))
+
+
+@pytest.mark.parametrize("count", [1, 2, 30, 1000])
+def test_rounding_keeps_the_sizes_of_a_start_within_what_the_client_allows(count: int) -> None:
+    def sizes(base: dict[str, torch.Tensor], dtype: torch.dtype) -> np.ndarray:
+        start = start_of({name: one.to(dtype).float().numpy() for name, one in base.items()}, list(base))
+        return np.asarray(start[3], np.uint8).view(">u2")
+
+    # bfloat16 rounds the first down by as much as it can, and float16 has hardly a bit of the second.
+    for values in [1.0039], [4e-8], [1.0039, 1.004, 0, -0.1]:
+        base = {str(i): torch.full((3,), float(values[i % len(values)])) for i in range(count)}
+        gaps = sizes(base, torch.float16) - sizes(base, torch.bfloat16)
+        assert np.abs(gaps.astype(np.int16)).max() <= 8
 
 
 def with_one_other_value() -> nn.Module:

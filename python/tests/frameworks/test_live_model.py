@@ -2,8 +2,8 @@
 
 import copy
 from collections import OrderedDict, defaultdict
-from collections.abc import Iterator
-from typing import Any
+from collections.abc import Callable, Iterator
+from typing import Any, cast
 
 import numpy as np
 import pytest
@@ -278,11 +278,77 @@ class Halved(torch.optim.SGD):
             weight.data.copy_(2 * half.sub_(weight.grad, alpha=0.005))
 
 
-@pytest.mark.xfail(strict=True, raises=sealedsum.NotPublished, reason="a copy within the optimizer's step")
 def test_an_optimizer_that_computes_the_weights_from_unknown_state_is_refused(pair: list[Bank]) -> None:
     shared, model, _ = after_an_average(pair, Halved)
     with pytest.raises(BadRequest, match="copy"):
         shared.exchange(weight=train(model, model.optimizer), wait=0)
+
+
+def by_hand(model: Any, rule: Callable[[Any], object], steps: int) -> int:
+    """Each step has the gradients of two batches, for a loss that is least where every weight is 0.25."""
+    for _ in range(steps):
+        for _ in range(2):
+            torch.autograd.backward([(w - 0.25).square().sum() / 4 for w in model.base.parameters()])
+        with torch.no_grad():
+            rule(model.base)
+        model.zero_grad()
+    return 1
+
+
+def rounds_by_hand(pair: list[Bank], rule: Callable[[Any], object], steps: int) -> Iterator[Any]:
+    """Yields the model after each exchange. The other bank always sends ones."""
+    shared = SharedBase(pair[0], model := make())
+    ones = {name: torch.ones_like(tensor) for name, tensor in shared_tensors(model, "base").items()}
+    for round in range(1, 5):
+        pair[1].submit(ones, round=round, after=round - 1, weight=1, wait=PATIENCE_S)
+        shared.exchange(weight=by_hand(model, rule, steps), wait=PATIENCE_S)
+        pair[1].fetch(round)
+        yield model
+
+
+@pytest.mark.parametrize(("steps", "after_pytorch"), [(1, False), (3, False), (3, True)])
+def test_a_copy_outside_any_optimizer_is_refused(pair: list[Bank], steps: int, after_pytorch: bool) -> None:
+    copies: dict[Any, torch.Tensor] = {}
+
+    def from_the_copy(base: nn.Module) -> None:
+        if after_pytorch:
+            torch.optim.SGD(base.parameters(), lr=0.01).step()
+        for weight in base.parameters():
+            weight.copy_(copies.setdefault(weight, weight.clone()).sub_(cast(Any, weight.grad), alpha=0.01))
+
+    rounds = rounds_by_hand(pair, from_the_copy, steps)
+    next(rounds)
+    next(rounds)  # A step goes back in this round, and the next round's last step shows why.
+    with pytest.raises(BadRequest, match="a copy of its own"):
+        next(rounds)
+
+
+def test_unknown_state_is_refused_at_its_second_step_from_an_average(pair: list[Bank]) -> None:
+    shared, model, _ = after_an_average(pair, Halved)
+    for _ in range(2):
+        train(model, model.optimizer)
+    for weight in model.base.parameters():
+        weight.data += 0.5  # It has made no leap now, so only the shift can show the copy.
+    with pytest.raises(BadRequest, match="a copy of its own"):
+        shared.exchange(weight=1, wait=0)
+
+
+class Newton(torch.optim.SGD):
+    pass
+
+
+@pytest.mark.parametrize("steps", [1, 3])
+@pytest.mark.parametrize("kind", [None, torch.optim.SGD, Newton])
+def test_honest_steps_that_land_where_the_bank_was_pass(pair: list[Bank], kind: Any, steps: int) -> None:
+    def to_the_least(base: nn.Module) -> None:
+        if kind:
+            kind(base.parameters(), lr=1).step()
+        for weight in () if kind else base.parameters():
+            weight.sub_(cast(Any, weight.grad))
+
+    for model in rounds_by_hand(pair, to_the_least, steps):
+        np.testing.assert_allclose(model.base.bias.detach(), 0.625, atol=1e-3)
+        np.testing.assert_allclose(model.base.weight.detach(), 0.625, atol=1e-3)
 
 
 def test_a_private_projection_must_be_the_founders_unless_it_is_personal_or_changes() -> None:
