@@ -31,14 +31,14 @@ The model now leaves through the socket by which it came, so the pipe for that i
 ## What it gains
 
 `benchmarks/python_banks/run.py` plays rounds of 60,000 values with 30 banks in Go and 30 in Python, in turns, on one cluster of six nodes.
-These turns had 12 rounds each. All ran on three cores of a busy machine, with no distance between them, and before small rounds became one shard.
+On an idle machine of 32 cores, with no distance between them, turns of 20 rounds gave:
 
 | banks | the median round of each turn | a bank's processor time in a round |
 | --- | --- | --- |
-| Go, all in one process | 0.91, 1.23 and 1.07 s | 30 to 35 ms |
-| Python, one program and one resident process each | 1.17, 1.20 and 1.23 s | 69 to 74 ms, with the start of the process |
+| Go, all in one process | 0.194, 0.177 and 0.196 s | 38 to 50 ms |
+| Python, one program and one resident process each | 0.189, 0.207 and 0.251 s | 72 to 89 ms, with the start of the process |
 
-The medians are as 1.12 to 1, and the target is 1.15. But the turns' own ratios were 1.29, 0.98 and 1.14, so this needs an idle machine. The package from before this change was not timed in this way.
+The medians are as 1.07 to 1, and the target is 1.15. The turns' own ratios were 0.97, 1.17 and 1.28. On three cores of a busy machine they had been 1.29, 0.98 and 1.14. The package from before this change was not timed in this way.
 A call that only describes the model now takes 1.7 ms in the resident process, and 0.8 ms in Python. A round takes 5.7 ms in Python.
 Collecting garbage less often, with `GOGC=400`, took a round in the resident process from 48 and 60 ms to 46 and 49, for three times the memory, and was left out.
 

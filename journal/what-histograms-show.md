@@ -27,8 +27,6 @@ loudest.
 | **that, with more noise in h, and h clipped too** | **0, 0** | **0, 0** | **0, 0** | **0, 0** |
 | the same without the floor | 0, 2 | 0, 3 | 0, 0 | 0, 0 |
 
-LONGER
-
 Any noise ends the first attack. Only a bound on each row, relative to the noise, ends the second.
 
 ## Options that lost

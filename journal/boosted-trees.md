@@ -1,0 +1,100 @@
+# Boosted trees
+
+## The problem
+
+Most fraud models are boosted trees, and the product had only an example. On generated card fraud its precision-recall
+area was 0.106, against XGBoost's 0.176, and 100 trees took 606 sums and 505 s. XGBoost has removed its own federated
+plugin. The targets were an area within 0.01 of pooled XGBoost, half the time of FLARE's unencrypted XGBoost, and 500 trees
+at 30 banks in five minutes. [Jobs](jobs-of-trees.md) and [privacy](what-histograms-show.md) have entries of their own.
+
+Figures are from three cores of a busy machine, unless they say otherwise.
+
+## One sum for each tree
+
+Level by level, a tree of depth 6 needs six sums in a row. The trainer instead starts a tree in every step, so that a sum
+has one level of each of six trees, and the leaves of a seventh. A new tree's gradients include the unfinished trees as far
+as they have grown. Its leaves are fitted six steps later, on the true gradients. So 100 trees take 118 rounds: 2 for the
+roll call, 9 for the weights and the bins, 106 steps and a farewell.
+
+The schedule is fixed, so a checkpoint needs no gradients. They are worked out again from each node's first value.
+
+These are mean areas over five seeds of the prototype's generated cards, with 240,000 rows:
+
+| XGBoost | with `min_child_weight=10` | level by level, no noise | pipelined, no noise | pipelined, with noise |
+| --- | --- | --- | --- | --- |
+| 0.1976 | 0.2011 | 0.1973 | 0.1963 | 0.1972 |
+
+So neither the pipeline nor the noise costs anything that these runs can show. The noise was then still a little weaker
+in h than it is now.
+
+## The bins
+
+The example's 32 bins of equal counts were the main cause of its low area, since fraud is in the tails. The trainer has 64
+that are equally wide in √q − √(1−q). The prototype used a cosine, which two banks' libraries might round differently.
+
+It also stopped at 21 bits of a float32, which leaves a column of timestamps with a few bins. Now a range is divided again
+for as long as it has more than half a bin's values, down to single floats, in at most six sums. A range with under ten
+values is never divided.
+
+## Compiled code
+
+| option | verdict |
+| --- | --- |
+| NumPy's `bincount` for each column, as in the prototype | It makes several passes over the rows for each column. |
+| Numba | It is a large dependency that lags NumPy's releases, and compiles at each bank. |
+| A C extension, or Go as a shared library | The wheel would no longer be one static file for every Python, built with only Go. |
+| **A Go program on a pipe** | Chosen. The wheel already carries Go programs. |
+
+Only the last was built. It also searches for splits, where categories, missing values and constraints are plain loops.
+Gradients are added as whole numbers, so threads do not change the model. Products are rounded explicitly, so that arm64
+does not fuse them. That has not been run on arm64, but banks whose trees differed would get no sum, since each question
+names the trees so far.
+
+With 2 million rows of 30 columns at one bank, 30 trees took 16.5 processor seconds in that program and 16.0 in Python, of
+which 7 were for the bins. XGBoost alone took 25.8. So a bank's own work is about what training alone would cost it.
+
+## The unit
+
+Totals travel as whole numbers, and must fit the model's bound, which is 2^34 with 300 banks. A fixed unit is either too
+coarse for small gradients or overflows on large labels. So each sum's unit follows from the sum before, with four times
+the room. Each bank also sends its largest cell as a long number. If those add up to more than fits, the sum is repeated.
+
+## Against XGBoost itself
+
+Without noise and the pipeline, margins agree with XGBoost 2.1.1 and 3.2.0 to 1e-4, for every objective. The prototype had
+left a difference from 3.5.1 unexplained. That release splits off one category at a time by default, and takes other steps
+for most objectives. Given our derivatives and `max_cat_to_onehot=4`, it agrees too. One case still differed with 3.5.1,
+`alpha`, `lambda` and `gamma` together with `max_cat_threshold=3`. The two halves agree by themselves and are tested so. The
+cause was not found.
+
+XGBoost's parser does not decode `\u` escapes, so a column named `größe` gave a model that refused its own rows.
+
+## Accuracy on rows that nothing was tuned to
+
+`benchmarks/trees/accuracy.py` deals each table to ten banks by its first column, with 50 times the rows at the largest.
+These are 100 trees of depth 6 at a rate of 0.1, and means of three seeds. Only `credit` had been used before.
+
+| rows | SealedSum | pooled | pooled, min_child_weight=10 | largest bank | gaps to pooled |
+| --- | --- | --- | --- | --- | --- |
+| marketing | 0.6314 | 0.6344 | 0.6310 | 0.5936 | -0.0008, -0.0050, -0.0031 |
+| applications | 0.3375 | 0.3352 | 0.3369 | 0.3029 | +0.0029, +0.0026, +0.0012 |
+| churn | 0.1004 | 0.0988 | 0.1013 | 0.0847 | +0.0027, -0.0015, +0.0037 |
+| payments | 0.2754 | 0.2790 | 0.2823 | 0.2236 | -0.0090, +0.0108, -0.0125 |
+| credit | 0.3978 | 0.3938 | 0.3973 | 0.3783 | +0.0045, +0.0018, +0.0057 |
+
+Every mean is within 0.005, against the target of 0.01. One seed of the payments is 0.0125 below, and another 0.0108 above.
+
+## Speed
+
+These are from an idle machine of 32 cores, by `benchmarks/trees/speed.py`. With 240,000 rows of 30 columns at ten banks,
+100 trees took 18.9, 19.3 and 19.8 s, in 118 rounds.
+
+## What stands in the way
+
+In the run with ten banks, the clients took 95 processor seconds, the nodes 50, Python 35 and the histograms 13. So three
+quarters is the cost of a round of 126,000 cells.
+
+- With noise, g and h need about 20 bits each for a few hundred thousand rows, and a cell has 35 to 40. Packing both into
+  one would halve a round. Larger tables would need two such rounds for each tree, so it was left.
+- Half of the cells are for the deepest level, and many of those are zero in a tree that has stopped early. Rounds always
+  have the model's whole size. That also makes the 12 rounds around the trees as dear as the others.
