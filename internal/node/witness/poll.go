@@ -27,11 +27,12 @@ func (w *Service) poll(ctx context.Context, nodes []round.Node, question *api.In
 	}()
 	answers := make([]*api.Testimony, len(nodes))
 	mayEndEarly := question.About.Round != 0 && !question.WantsClearance && w.Witnesses() == round.MostWitnesses
-	var enough <-chan time.Time
-	for {
+	var enough, lookAgain <-chan time.Time
+	for slowest := time.Duration(0); ; {
 		select {
 		case <-enough:
 			return answers
+		case <-lookAgain:
 		case answer, isMore := <-arrivals:
 			if !isMore {
 				return answers
@@ -39,9 +40,14 @@ func (w *Service) poll(ctx context.Context, nodes []round.Node, question *api.In
 			if answer.Err == nil {
 				answers[answer.Index] = answer.Value
 			}
-			if mayEndEarly && enough == nil && w.lacksOnlyTheSilent(nodes, answers) {
-				enough = time.After(time.Since(began))
-			}
+			slowest = time.Since(began)
+		}
+		switch {
+		case !mayEndEarly || enough != nil:
+		case w.lacksOnlyTheSilent(nodes, answers):
+			enough = time.After(2*slowest - time.Since(began))
+		default: // A node may yet run out of time for an earlier question.
+			lookAgain = time.After(timing.QuickRetry)
 		}
 	}
 }

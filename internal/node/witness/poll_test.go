@@ -58,6 +58,19 @@ func TestACloseWaitsInFullForANodeUnlessThatWasSilentAlready(t *testing.T) {
 	}
 }
 
+func TestACloseWaitsForASilentNodeOnlyUntilAnEarlierQuestionHasHadItsTime(t *testing.T) {
+	withFive(t, func(x *cluster, a, _, _, _ *node) {
+		a.Peers = distantPeers{a, []round.NodeName{"b"}}
+		go a.survey(x.Context(), a.toAsk(), api.Lists{}, round.Position{})
+		pass(timing.ProbeTimeout / 2)
+		x.Receive(0)
+		x.Step()
+		a.RunLoops(a.report)
+		a.StoreResults(nil, 0, 1)
+		x.ExpectAfter(timing.ProbeTimeout/2+roundTrip, "a voucher", a.vouches)
+	})
+}
+
 func TestAVoucherReachesThePublisherWithoutTheLedger(t *testing.T) {
 	withFive(t, func(x *cluster, a, b, _, _ *node) {
 		x.Receive(0)
