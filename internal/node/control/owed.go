@@ -1,7 +1,6 @@
 package control
 
 import (
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -31,6 +30,9 @@ const (
 	owedFactor = 2
 	// mostUploadsTold bounds an account.
 	mostUploadsTold = 1024
+	// Every probe asks for the account, and it takes time in proportion to the banks. So it is told again for
+	// retoldPerHundred for each hundred of them, up to shortestDelay.
+	retoldPerHundred = 25 * time.Millisecond
 )
 
 // debts is what the cluster has taken from the banks of the newest round, as far as this node has seen. It is pure.
@@ -41,6 +43,9 @@ type debts struct {
 	// faults is the time that a bank which was uploading has lost, though it waited at no node that can tell.
 	faults lostTime
 	deaf   deafness
+	// told is the last account, of the time toldAt.
+	told   *api.Account
+	toldAt time.Duration
 }
 
 type debt struct {
@@ -84,7 +89,7 @@ func (d *debts) update(n round.Number, change func()) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if n > d.round || d.banks == nil {
-		d.round, d.banks, d.faults, d.deaf = n, map[round.Bank]*debt{}, lostTime{}, deafness{}
+		d.round, d.banks, d.faults, d.deaf, d.told = n, map[round.Bank]*debt{}, lostTime{}, deafness{}, nil
 	}
 	if n == d.round {
 		change()
@@ -122,33 +127,47 @@ func (b *debt) waitedBy(now time.Duration) lostTime {
 
 // account tells what round n owes the banks that it still awaits.
 func (d *debts) account(n round.Number, deadline, now time.Duration, isAwaited func(round.Bank) bool) *api.Account {
-	a := &api.Account{}
-	var queued []api.UploadAccount
+	var a api.Account
 	d.update(n, func() {
-		a.SawDelay = d.faults.total > 0 || d.deaf.until > 0
-		if d.deaf.from < deadline {
-			a.Owed = max(d.deaf.until-deadline, 0)
+		lasts := min(time.Duration(len(d.banks)/100)*retoldPerHundred, shortestDelay)
+		if d.told == nil || (now-d.toldAt).Abs() >= lasts {
+			d.told, d.toldAt = d.addUp(deadline, now, isAwaited), now
 		}
-		for _, bank := range slices.Sorted(maps.Keys(d.banks)) {
-			b := d.banks[bank]
-			u := api.UploadAccount{
-				Bank: bank, BeganAt: b.beganAt, Shards: slices.Clone(b.shards),
-				IsAtWork: b.calls+b.waits > 0 || now-b.heardAt < goneAfter,
-			}
-			if b.askedAt < deadline {
-				u.Waited, u.Faults = b.waitedBy(now).total, d.faults.total-b.faultsBefore
-			}
-			a.SawDelay = a.SawDelay || b.waitedBy(now).total > 0
-			switch {
-			case !isAwaited(bank):
-			case b.shards == nil && u.IsAtWork || b.calls == 0 && b.waits > 0: // It has no pace.
-				a.Owed = max(a.Owed, owedFactor*max(u.Waited, u.Faults))
-				queued = append(queued, u)
-			case b.shards != nil || u.Waited+u.Faults > 0:
-				a.Uploads = append(a.Uploads, u)
-			}
-		}
+		a = *d.told
 	})
+	return &a
+}
+
+func (d *debts) addUp(deadline, now time.Duration, isAwaited func(round.Bank) bool) *api.Account {
+	a := &api.Account{SawDelay: d.faults.total > 0 || d.deaf.until > 0}
+	if d.deaf.from < deadline {
+		a.Owed = max(d.deaf.until-deadline, 0)
+	}
+	var awaited []round.Bank
+	for bank, b := range d.banks {
+		if a.SawDelay = a.SawDelay || b.waitedBy(now).total > 0; isAwaited(bank) {
+			awaited = append(awaited, bank)
+		}
+	}
+	slices.Sort(awaited)
+	var queued []api.UploadAccount
+	for _, bank := range awaited {
+		b := d.banks[bank]
+		u := api.UploadAccount{
+			Bank: bank, BeganAt: b.beganAt, Shards: slices.Clone(b.shards),
+			IsAtWork: b.calls+b.waits > 0 || now-b.heardAt < goneAfter,
+		}
+		if b.askedAt < deadline {
+			u.Waited, u.Faults = b.waitedBy(now).total, d.faults.total-b.faultsBefore
+		}
+		switch {
+		case b.shards == nil && u.IsAtWork || b.calls == 0 && b.waits > 0: // It has no pace.
+			a.Owed = max(a.Owed, owedFactor*max(u.Waited, u.Faults))
+			queued = append(queued, u)
+		case b.shards != nil || u.Waited+u.Faults > 0:
+			a.Uploads = append(a.Uploads, u)
+		}
+	}
 	if a.Owed < deadline { // They may have stood in another node's queue before.
 		a.Uploads = append(queued[:min(len(queued), mostUploadsTold/4)], a.Uploads...)
 	}

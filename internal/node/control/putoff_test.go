@@ -1,6 +1,7 @@
 package control
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -196,5 +197,24 @@ func TestABankThatFirstAsksAfterTheDeadlineIsOwedNothing(t *testing.T) {
 	d.hear(1, "late", deadline+second, func(b *debt) { b.waits, b.waitingSince = 1, deadline+second })
 	if a := d.account(1, deadline, deadline+time.Minute, func(round.Bank) bool { return true }); a.Owed != 0 {
 		t.Errorf("it is owed %v", a.Owed)
+	}
+}
+
+func TestManyProbesOfANodeWithManyBanksShareOneAccount(t *testing.T) {
+	const banks, probes = 10_000, 100
+	var d debts
+	for i := range banks {
+		d.hear(1, round.Bank(fmt.Sprint(i)), 0, func(b *debt) { b.waits = 1 })
+	}
+	looks := 0
+	for i := range time.Duration(probes) {
+		now := deadline + i*2*second/probes
+		a := d.account(1, deadline, now, func(round.Bank) bool { looks++; return true })
+		if a.Owed < owedFactor*(now-shortestDelay) {
+			t.Fatalf("after %v they are owed only %v", now, a.Owed)
+		}
+	}
+	if looks > 2*banks {
+		t.Errorf("it has looked at each bank %d times in two seconds", looks/banks)
 	}
 }
