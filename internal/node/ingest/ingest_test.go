@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 
 	"github.com/sealedsum/sealedsum/internal/node/blobs"
+	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
@@ -154,6 +155,22 @@ func TestAnUploadThatWasCutShortNeedsRoomOnlyForTheRest(t *testing.T) {
 		}
 		if _, err := x.a.Begin(x.Context(), 1, other.Bank, begin); err == nil {
 			x.Error("a new upload was let onto a full disk")
+		}
+	})
+}
+
+func TestAPieceIsFoundAtANodeThatHasBeenReplaced(t *testing.T) {
+	withCluster(t, func(x *cluster) {
+		u := x.upload(0)
+		must.Get(u.sendTo(x.a))
+		must.Get(x.ledger.Update(x.Context(), func(s *rules.State) (*rules.Change, error) {
+			r, head := *s.Rounds[1], s.Head
+			r.Groups, r.Former = [][]round.ReplicaSet{{{x.c.self, "d", "e"}}}, []round.NodeName{x.a.self, x.b.self}
+			return &rules.Change{Head: &head, Rounds: []*round.Round{&r}}, nil
+		}))
+		must.Get(x.c.View.Fresh(x.Context()))
+		if _, err := x.c.findPiece(x.Context(), u.Bank, blobs.Shard{Round: 1}, u.Hash, nil); err != nil {
+			x.Errorf("the bank would have to send it again: %v", err)
 		}
 	})
 }

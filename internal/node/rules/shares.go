@@ -62,6 +62,14 @@ func (s *State) NoteSpeeds(measured map[round.NodeName]float64) *Change {
 	return c
 }
 
+// ShareOut deals the open round's shards by the speeds that are recorded. It returns nil if that would change little.
+func (s *State) ShareOut() *Change {
+	if c := s.edit(); s.balanceOpenRound(c) {
+		return c
+	}
+	return nil
+}
+
 // balanceOpenRound adds to c what its speeds mean for the open round, and reports whether any shard moves.
 func (s *State) balanceOpenRound(c *Change) bool {
 	r := s.Current()

@@ -19,9 +19,10 @@ import (
 // evenly loaded pays nothing for this (journal/shares-by-speed.md).
 const (
 	// Below busyFrom no queue forms. A neighbour has room if it is less than roomyBelow times as busy.
-	busyFrom, roomyBelow = 0.7, 0.8
+	busyFrom, roomyBelow = 0.8, 0.8
 	// settleTime follows a move, until the loads no longer show the time before it.
-	settleTime = host.LoadSpan
+	// A move costs each upload under way some new acks, so that time grows by settleFactor with each in one round.
+	settleTime, settleFactor = host.LoadSpan, 4
 	// A survey that changes nothing is repeated after restPerNode for each node, which bounds the calls to any one.
 	restPerNode = time.Second / 4
 )
@@ -51,23 +52,50 @@ func (j *Judge) keepSharesEven(ctx context.Context) {
 		case <-j.uneven:
 		}
 		state, _ := j.View.Head()
-		if j.isSettled(state) && !j.survey(ctx, state) {
+		isIdle, isSettled := hasIdleNode(state), j.isSettled(state)
+		hasChanged := isIdle && j.shareOut(ctx) || isSettled && j.survey(ctx, state)
+		if (isIdle || isSettled) && !hasChanged {
 			clock.Sleep(ctx, time.Duration(len(state.Nodes))*restPerNode)
 		}
 	}
 }
 
-// isSettled reports whether the nodes' records have been the same for settleTime, as far as this node has seen.
+// hasIdleNode reports whether a node has come back, and has no part in the open round.
+func hasIdleNode(s *rules.State) bool {
+	r := s.Current()
+	return r != nil && r.Phase == round.Open && slices.ContainsFunc(r.Former, func(name round.NodeName) bool {
+		node, isKnown := s.Node(name)
+		return isKnown && node.TakesWork() && len(r.GroupsOf(name)) == 0
+	})
+}
+
+// shareOut gives it one by the speeds that are known, and reports whether it has.
+func (j *Judge) shareOut(ctx context.Context) bool {
+	// If the ledger cannot be reached, the next probes lead here again.
+	change, _ := j.View.Update(ctx, func(s *rules.State) (*rules.Change, error) { return s.ShareOut(), nil })
+	if change != nil {
+		j.Log.Info("gave a share of the round to a node that has come back")
+	}
+	return change != nil
+}
+
+// isSettled reports whether the nodes' records have been the same for long enough, as far as this node has seen.
 func (j *Judge) isSettled(state *rules.State) bool {
 	j.mu.Lock()
 	defer j.mu.Unlock()
+	if state.Newest != j.round {
+		j.round, j.settle = state.Newest, 0
+	}
 	if !haveSameShares(j.nodes, state.Nodes) {
 		if j.nodes != nil {
 			j.changedAt = time.Now()
+			if !slices.EqualFunc(j.nodes, state.Nodes, func(x, y round.Node) bool { return x.Speed == y.Speed }) {
+				j.settle = max(settleFactor*j.settle, settleTime)
+			}
 		}
 		j.nodes = state.Nodes
 	}
-	return time.Since(j.changedAt) >= settleTime
+	return time.Since(j.changedAt) >= max(j.settle, settleTime)
 }
 
 func haveSameShares(a, b []round.Node) bool {

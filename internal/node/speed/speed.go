@@ -90,6 +90,9 @@ type Judge struct {
 	// nodes are the records by which the shards are dealt, since changedAt.
 	nodes     []round.Node
 	changedAt time.Time
+	// settle is how long the speeds that were last recorded in round must stay.
+	round  round.Number
+	settle time.Duration
 }
 
 // history is what a Judge remembers of one node.
