@@ -379,8 +379,12 @@ func TestNodeWhoseFsyncFailsSignsNothing(t *testing.T) {
 		h.Fingerprint = must.Get(key.Params().Check(h.First, zeros))
 
 		mend, piece := w.apply(fault.FailFsync, string(failing)), append(h.Bytes(), zeros...)
+		// The piece reaches it as a copy, and then twice from the bank.
+		isSound := func(name round.NodeName) bool { return name != failing }
+		replicas := info.PieceReplicas[h.Shard]
+		to := []round.NodeName{replicas[slices.IndexFunc(replicas[:], isSound)], failing, failing}
 		for attempts = 0; attempts < 3; attempts++ { // a second fsync of the same bytes may succeed, and means nothing
-			acks, err := bank.Conn(failing).PutPiece(w.ctx, n, round.HashOf(piece), "", piece)
+			acks, err := bank.Conn(to[attempts]).PutPiece(w.ctx, n, round.HashOf(piece), "", piece)
 			if slices.ContainsFunc(acks, func(a record.Ack) bool { return a.Node == failing }) {
 				t.Fatalf("got the acks %+v", acks)
 			} else if err != nil {

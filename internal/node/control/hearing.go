@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -43,27 +45,43 @@ type Listener interface {
 
 var errSilent, errBusy = errors.New("it is silent"), errors.New("it is too busy to answer")
 
-// lag is the longest that a working node has lately taken to answer.
-type lag struct {
-	mu      sync.Mutex
-	slowest time.Duration
-	at      time.Time
+// lags has the longest that each working node has lately taken to answer. This node's own is by how much it overslept.
+type lags struct {
+	mu sync.Mutex
+	of map[round.NodeName]lag
 }
 
-// note takes in one more answer, and returns the lag.
-func (l *lag) note(took time.Duration) time.Duration {
+type lag struct {
+	took time.Duration
+	at   time.Time
+}
+
+func (l lag) left() time.Duration { return l.took >> (time.Since(l.at) / lagHalfLife) }
+
+func (l *lags) note(name round.NodeName, took time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if left := l.slowest >> (time.Since(l.at) / lagHalfLife); took <= left {
-		return left
+	if took > l.of[name].left() {
+		l.of[name] = lag{took, time.Now()}
 	}
-	l.slowest, l.at = took, time.Now()
-	return took
+}
+
+func (l *lags) slowest(except []round.NodeName) (slowest time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	maps.DeleteFunc(l.of, func(_ round.NodeName, lag lag) bool { return lag.left() < time.Millisecond })
+	for name, lag := range l.of {
+		if !slices.Contains(except, name) {
+			slowest = max(slowest, lag.left())
+		}
+	}
+	return slowest
 }
 
 // patience is how long a node that has been pinged may stay silent. The more a wrong guess would move, the longer it is.
-func (c *Controller) patience() time.Duration {
-	slowest := c.lag.note(0)
+// The answers of some nodes can be left out of it.
+func (c *Controller) patience(except ...round.NodeName) time.Duration {
+	slowest := c.lags.slowest(except)
 	if l, canListen := c.Peers.(Listener); canListen {
 		slowest = max(slowest, l.RoundTrip())
 	}
@@ -88,9 +106,9 @@ func (c *Controller) isHeard(ctx context.Context, l Listener, node round.Node, q
 		quarter, cancel := context.WithDeadline(ctx, due)
 		isHeard, isRefused := l.AwaitWord(quarter, node, began.Add(-pingEvery/2)), quarter.Err() == nil
 		cancel()
-		c.lag.note(min(time.Since(due), patience))
+		c.lags.note(c.self, min(time.Since(due), patience))
 		if isHeard && !node.IsShunned() {
-			c.lag.note(min(time.Since(began), patience))
+			c.lags.note(node.Name, min(time.Since(began), patience))
 		}
 		if isHeard || isRefused {
 			return isHeard
@@ -153,10 +171,15 @@ func (c *Controller) listenToNeighbours(ctx context.Context) {
 	var wg sync.WaitGroup
 	var listening sync.Map
 	var watched []round.Node
+	var absent []round.NodeName
 	var asOf int64
 	for canListen && c.View.Ledger.Activity().Sleep(ctx, pingEvery, timing.Idle) {
 		if state, _ := c.View.Head(); state.HeadRevision != asOf {
 			watched, asOf = c.watched(state), state.HeadRevision
+			if now := namesOfAbsent(state, nil, nil); !slices.Equal(now, absent) {
+				absent = now
+				c.callRoll() // One that is no juror has yet to.
+			}
 		}
 		for _, node := range watched {
 			if !mayBecomeQuiet(node) {

@@ -120,11 +120,17 @@ func (c *Controller) setAside(ctx context.Context, v *verdict, isCut bool) bool 
 
 // takeBack clears that mark. A node that sits out cannot tell whether the working ones reach another.
 func (c *Controller) takeBack(ctx context.Context, v *verdict) {
-	var nodes []round.Node
+	// One that sits out for being slow is fit. It stays out until it is quick again, or has been marked slow.
+	var nodes, slow []round.Node
+	if state, _ := c.View.Head(); state.CanSpare() {
+		isExcused := func(n round.Node) bool { return n.Slow || !v.mostFind(isFit, n) }
+		slow = c.failing(ctx, slices.DeleteFunc(slices.Clone(v.accused), isExcused))
+	}
 	change, _ := c.View.Attempt(ctx, "take a node back", func(s *rules.State) (*rules.Change, error) {
 		me, _ := s.Node(c.self)
 		nodes = v.those(func(n round.Node) bool {
-			isWelcome := !me.Quiet && v.accusers(s, n) == 0 && n.Lapses <= v.accused[0].Lapses
+			isWelcome := !me.Quiet && v.accusers(s, n) == 0 && n.Lapses <= v.accused[0].Lapses &&
+				!slices.Contains(namesOf(slow), n.Name)
 			return v.mostFind(isFit, n) && (isWelcome || !s.CanSpare())
 		})
 		return s.ClearQuiet(nodes), nil

@@ -56,6 +56,20 @@ func (j *Judge) answers(ctx context.Context, node round.Node) bool {
 	return err == nil
 }
 
+// Failing holds one trial of each of some nodes at once, and returns those that fail. They are then suspects.
+func (j *Judge) Failing(ctx context.Context, nodes []round.Node) (slow []round.Node) {
+	try := func(ctx context.Context, node round.Node) (bool, error) {
+		return node.Name != j.Self && !j.isCrowded(node.Name) && j.try(ctx, node, whenSuspected) == failed, nil
+	}
+	for answer := range peers.All(ctx, nodes, try) {
+		if answer.Value {
+			slow = append(slow, nodes[answer.Index])
+			j.Suspect(nodes[answer.Index].Name)
+		}
+	}
+	return slow
+}
+
 // try holds one trial.
 func (j *Judge) try(ctx context.Context, node round.Node, mark passMark) verdict {
 	usual, known := j.timeOthers(ctx, node.Name, mark.paddingBytes)

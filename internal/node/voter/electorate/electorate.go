@@ -15,7 +15,7 @@ type Node struct {
 	recovery.Peer
 	Down     bool // it has been unresponsive for long enough that a spare may take its vote
 	Draining bool // an operator is taking it out of service
-	Slow     bool // its link or its disk is much slower than the others'
+	Slow     bool // it sits out, or its link or its disk is much slower than the others'
 	// MayStandIn is set if it drains by an operator's order, and is not revoked.
 	MayStandIn bool
 }
