@@ -72,7 +72,9 @@ def run(name: str, workload: str, free: "queue.Queue[list[int]]", folder: Path, 
     if keeps:
         command += ["--keep", "--dir", str(path.with_suffix(""))]
     cores = free.get()
-    done = subprocess.run(["taskset", "-c", ",".join(map(str, cores)), *command], capture_output=True, text=True)
+    done = subprocess.run(
+        ["taskset", "-c", ",".join(map(str, cores)), *command], capture_output=True, text=True
+    )
     free.put(cores)
     path.with_suffix(".json").write_text(done.stdout)
     try:
@@ -82,7 +84,9 @@ def run(name: str, workload: str, free: "queue.Queue[list[int]]", folder: Path, 
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
     parser.add_argument("patterns", nargs="*", default=["quick/*"], help="such as 'quick/pause*/peak'")
     parser.add_argument("--cores", type=int, default=8, help="for each case")
     parser.add_argument("--keep", type=Path, help="keep the reports and the nodes' folders here")
