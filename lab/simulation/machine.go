@@ -47,6 +47,8 @@ type machine struct {
 type process struct {
 	// askedAt is when it last asked another node which of a round's results that one holds.
 	askedAt map[round.Number]time.Time
+	// heardAt is when each other node last answered it.
+	heardAt map[round.NodeName]time.Time
 
 	*machine
 	w           *world
@@ -100,7 +102,7 @@ func (w *world) machine(name round.NodeName) *machine {
 }
 
 func (w *world) newProcess(m *machine) *process {
-	p := &process{machine: m, w: w}
+	p := &process{machine: m, w: w, heardAt: map[round.NodeName]time.Time{}}
 	p.ctx, p.stop = context.WithCancel(w.ctx)
 	return p
 }
@@ -115,13 +117,16 @@ func (w *world) boot(m *machine) {
 	m.drive.checked = map[round.Hash]bool{}
 	m.drive.syncAll() // as opening the store does
 	p := w.newProcess(m)
-	log := p.logger()
+	log, others := p.logger(), aggregator.Peers(peers{p})
+	if w.Pings {
+		others = listeningPeers{peers{p}}
+	}
 	view := ledger.New(kv{p}, w.federation.Policy(w.genesis()), m.record.Name, log)
 	p.node = aggregator.NewMachine(aggregator.MachineConfig{
 		Self: m.record, AckKey: ed25519.NewKeyFromSeed(w.dice(m.name).bytes(ed25519.SeedSize)),
-		Ledger: view, Peers: peers{p}, SumBytes: w.SumBytes, PushBytes: w.PushBytes, Log: log,
+		Ledger: view, Peers: others, SumBytes: w.SumBytes, PushBytes: w.PushBytes, Log: log,
 	}).NewNode(aggregator.Config{
-		Ledger: view, Disk: linkingDisk{disk{p}}, Peers: peers{p}, Signer: w.federation.Node(m.record.Name),
+		Ledger: view, Disk: linkingDisk{disk{p}}, Peers: others, Signer: w.federation.Node(m.record.Name),
 		Workers: w.Workers, CacheBytes: w.CacheBytes, Log: log,
 	})
 	p.admission = w.newAdmission(m, log)

@@ -97,10 +97,29 @@ func callPeer[T any](ctx context.Context, p peers, kind string, to round.Node, w
 	if died := p.leg(p.ctx, kind, d, d.upTo(time.Millisecond)); died != nil {
 		return none, died
 	}
+	if err == nil {
+		p.heardAt[to.Name] = time.Now()
+	}
 	if kind != opHealth {
 		p.w.note(kind, p.name, fmt.Sprintf("%s to %s: %s", what, to.Name, codeOf(err)))
 	}
 	return value, err
+}
+
+// listeningPeers is a control.Listener too, with which a node finds a silent one within a second.
+type listeningPeers struct{ peers }
+
+func (p listeningPeers) RoundTrip() time.Duration { return 2 * p.w.Latency }
+
+func (p listeningPeers) AwaitWord(ctx context.Context, of round.Node, since time.Time) bool {
+	defer p.enter()()
+	if p.heardAt[of.Name].After(since) {
+		return true
+	}
+	_, err := callPeer(ctx, p.peers, opHealth, of, "ping", func(context.Context, *aggregator.Node) (any, error) {
+		return nil, nil
+	})
+	return err == nil
 }
 
 func codeOf(err error) refusal.Code {

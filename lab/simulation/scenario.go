@@ -40,6 +40,8 @@ type Scenario struct {
 	StormLength time.Duration
 	// Handicap, if not nil, outlasts the other faults on one node.
 	Handicap *Fault
+	// Pings lets nodes ping each other, as real ones do. That takes time, so the others have only the probes.
+	Pings bool
 	// Skewed starts every machine with a wrong wall clock.
 	Skewed bool
 	// Reckless lets faults destroy the last copy of a receipted piece.
@@ -75,7 +77,7 @@ func NewScenario(seed uint64) Scenario {
 		MishapRate:  pick(d, 0, 0.005, 0.03, 0.1),
 		FaultGap:    pick[time.Duration](d, 300, 1000, 4000) * time.Millisecond,
 		StormRounds: round.Number(1 + d.IntN(3)), StormLength: 30 * time.Second,
-		Reckless: d.chance(0.3), Skewed: d.chance(0.3),
+		Reckless: d.chance(0.3), Skewed: d.chance(0.3), Pings: seed%5 == 3,
 	}
 	banks := 2 + d.IntN(3)
 	for range banks {
