@@ -208,7 +208,12 @@ func (p peers) Held(
 	defer p.enter()()
 	return callPeer(ctx, p, opCall, by,
 		fmt.Sprint("held ", number, q[0].Bank, len(q)), func(ctx context.Context, n *aggregator.Node) (*api.Held, error) {
-			return n.Copies.Held(ctx, number, q)
+			held, err := n.Copies.Held(ctx, number, q)
+			defer p.enter()()
+			if err == nil && !serving(ctx).dead() {
+				p.w.oracle.checkHeld(number, q, held)
+			}
+			return held, err
 		})
 }
 

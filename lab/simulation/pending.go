@@ -7,6 +7,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -60,11 +61,8 @@ func (o *oracle) checkMarks(n round.Number) {
 				if !isNew && (u.isSaved || index >= marked) {
 					break
 				}
-				forms := append([]*item{o.items[p.Hash]}, o.sumsCovering(o.items[p.Hash])[:max(saved-index, 0)]...)
 				holders := slices.DeleteFunc(slices.Clone(nodes), func(node round.NodeName) bool {
-					return !slices.ContainsFunc(forms, func(form *item) bool {
-						return o.promised(form.hash, []round.NodeName{node}) > 0
-					})
+					return !o.hasForGood(node, o.items[p.Hash], saved)
 				})
 				if len(holders) < needed {
 					o.w.violate("saved too early: shard %d of %s in round %d is on %v", shard, u.header.Bank, n, holders)
@@ -73,6 +71,28 @@ func (o *oracle) checkMarks(n round.Number) {
 			if !u.isSaved && index < saved {
 				u.isSaved, u.hasSlack = true, o.w.isHealthy()
 				o.w.note("entry saved", "oracle", string(u.header.Bank))
+			}
+		}
+	}
+}
+
+// hasForGood reports whether a node has a piece, or a sum of it and of no more than so many entries.
+func (o *oracle) hasForGood(node round.NodeName, piece *item, saved int) bool {
+	forms := append([]*item{piece}, o.sumsCovering(piece)[:max(saved+1-piece.receipts, 0)]...)
+	return slices.ContainsFunc(forms, func(form *item) bool { return o.promised(form.hash, []round.NodeName{node}) > 0 })
+}
+
+// checkHeld checks what a node signs of saved entries, on which their banks take their receipts.
+func (o *oracle) checkHeld(n round.Number, asked []api.CopiesQuestion, held *api.Held) {
+	for _, q := range asked {
+		r, u := o.state.Rounds[n], o.updates[q.Digest]
+		if r == nil || r.Phase != round.Open || u == nil || !u.isSaved {
+			continue
+		}
+		for _, shard := range held.Shards {
+			piece := o.items[u.pieces[shard].Hash]
+			if !o.hasForGood(held.Node, piece, o.state.Saved(piece.place.GroupID)) {
+				o.w.violate("false copy: %s signs for shard %d of %s in round %d", held.Node, shard, q.Bank, n)
 			}
 		}
 	}
