@@ -116,8 +116,8 @@ func (c *Controller) poll(ctx context.Context, s *rules.State, accused []round.N
 	v := &verdict{accused: accused, findings: map[round.NodeName]map[round.NodeName]api.Finding{}}
 	v.jurors, v.isExternal = c.jurors(s)
 	asked := slices.Clone(v.jurors)
-	if me, _ := s.Node(c.self); !slices.ContainsFunc(asked, func(n round.Node) bool { return n.Name == c.self }) {
-		asked = append(asked, me)
+	if !slices.ContainsFunc(asked, func(n round.Node) bool { return n.Name == c.self }) {
+		asked = append(asked, c.View.Self)
 	}
 	// A call that is still under way is left to end, since to cut it short would cost its connection.
 	ask := unlessSilent(c, mostPatience+4*timing.RoundTrip, func(ctx context.Context, juror round.Node) (*api.Opinion, error) {
@@ -146,8 +146,9 @@ func (c *Controller) jurors(s *rules.State) (jurors []round.Node, isExternal boo
 		isNoVoter := func(n round.Node) bool { return !slices.Contains(voters, string(n.Name)) }
 		return slices.DeleteFunc(slices.Clone(s.Nodes), isNoVoter), false
 	}
-	me, _ := s.Node(c.self)
-	jurors = []round.Node{me}
+	if me, isListed := s.Node(c.self); isListed {
+		jurors = []round.Node{me}
+	}
 	for _, isMarked := range []bool{false, true} {
 		for _, n := range ringAfter(s, c.self) {
 			if len(jurors) < mostJurors && isMarked == (n.Down || n.Quiet) {
