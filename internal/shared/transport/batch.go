@@ -19,6 +19,9 @@ const batchBytes = 256 << 10
 // leastBatchBytes is the shortest read that is worth a batch.
 const leastBatchBytes = batchBytes / 4
 
+// recordBytes is more than the longest record of TLS.
+const recordBytes = 17 << 10
+
 // batchBuffer has room for a batch and its records' overhead.
 type batchBuffer [batchBytes + batchBytes/64]byte
 
@@ -141,10 +144,16 @@ func WriteAtOnce(w http.ResponseWriter, r *http.Request, parts ...[]byte) error 
 	return err
 }
 
-// Read must not be called concurrently, and net/http does not.
-func (c batchedConn) Read(p []byte) (int, error) {
+// Read goes on while whole records are at hand, since each return passes through a dozen readers and their locks.
+// It must not be called concurrently, and net/http does not.
+func (c batchedConn) Read(p []byte) (n int, err error) {
 	c.socket.wanted = len(p)
-	return c.Conn.Read(p)
+	for err == nil && (n == 0 || len(c.socket.unread) >= recordBytes) && n < len(p) {
+		var more int
+		more, err = c.Conn.Read(p[n:])
+		n += more
+	}
+	return n, err
 }
 
 // Write must not be called concurrently, and net/http does not.
@@ -176,17 +185,22 @@ func (c batchedConn) ReadFrom(r io.Reader) (int64, error) {
 // writeBorrowed encrypts a body straight from its owner's memory. That is in use only
 // while a batch is gathered, and never while the socket makes the batch wait.
 func (c batchedConn) writeBorrowed(body *bodyReader) (written int64, err error) {
-	for err == nil {
+	const overheadBytes = 32
+	for err == nil && !body.isRead() {
 		err = c.socket.gather(func() error {
-			return body.next(batchBytes, func(chunk []byte) error {
-				n, err := c.Conn.Write(chunk)
-				written += int64(n)
-				return err
-			})
+			// A record's overhead counts, or many short parts would overfill the batch.
+			for room := batchBytes; room > 0 && !body.isRead(); room -= overheadBytes {
+				err := body.next(room, func(chunk []byte) error {
+					n, err := c.Conn.Write(chunk)
+					written, room = written+int64(n), room-n
+					return err
+				})
+				if err != nil {
+					return err
+				}
+			}
+			return nil
 		})
-	}
-	if err == io.EOF {
-		return written, nil
 	}
 	return written, err
 }

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -20,6 +21,9 @@ import (
 
 // PingPath is answered at once by any node whose process runs.
 const PingPath = "/v1/ping"
+
+// smallBodyBytes leaves room for a request's head in net/http's buffer of 4 KB.
+const smallBodyBytes = 3 << 10
 
 // Conn is a pool of connections to one node.
 type Conn struct {
@@ -160,8 +164,13 @@ func (c *Conn) do(ctx context.Context, r Request, watch *watchdog, read func(*ht
 		req.ContentLength = size
 		body := &borrowedBody{watch: watch}
 		defer body.end()
-		req.GetBody = func() (io.ReadCloser, error) { return body.reader(r.Body), nil }
-		req.Body = body.reader(r.Body)
+		open := func() io.ReadCloser { return body.reader(r.Body) }
+		if size <= smallBodyBytes {
+			// net/http sends the head by itself, and so wakes the node twice, unless it knows the reader.
+			whole := slices.Concat(r.Body...)
+			open = func() io.ReadCloser { return io.NopCloser(bytes.NewReader(whole)) }
+		}
+		req.Body, req.GetBody = open(), func() (io.ReadCloser, error) { return open(), nil }
 	}
 	pool, began := c.pools.current.Load(), time.Now()
 	resp, err := c.sender.RoundTrip(req)
@@ -215,14 +224,18 @@ type bodyReader struct {
 	unread [][]byte
 }
 
+func (r *bodyReader) isRead() bool {
+	for len(r.unread) > 0 && len(r.unread[0]) == 0 {
+		r.unread = r.unread[1:]
+	}
+	return len(r.unread) == 0
+}
+
 // next lends the next bytes of the body to use, which must not wait for anything.
 func (r *bodyReader) next(limit int, use func([]byte) error) error {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
-	for len(r.unread) > 0 && len(r.unread[0]) == 0 {
-		r.unread = r.unread[1:]
-	}
-	if len(r.unread) == 0 {
+	if r.isRead() {
 		return io.EOF
 	}
 	if r.ended {

@@ -19,8 +19,6 @@ const (
 	wakeBytes = 2 << 20
 	// batchPatience is far below the silence after which a busy node drops an upload.
 	batchPatience = 250 * time.Millisecond
-	// recordBytes is more than the longest record of TLS, of which it may hold the start already.
-	recordBytes = 17 << 10
 )
 
 // patientReaderOf returns nil if there is no socket under a connection.
@@ -48,7 +46,7 @@ func (s patientSocket) read(coming int) (batch *batchBuffer, n int, failure erro
 		batches.Put(batch)
 		batch = nil
 		if patience == nil {
-			wakeFor(fd, min(coming-recordBytes, wakeBytes))
+			wakeFor(fd, min(coming-recordBytes, wakeBytes)) // TLS may hold the start of a record already
 			patience = time.AfterFunc(clock.UntilTick(batchPatience), s.wakeAtOnce)
 		}
 		return false
