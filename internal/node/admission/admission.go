@@ -99,10 +99,10 @@ type upload struct {
 
 // Supplies are the memory, the scratch space and the turns that a machine has for all its models.
 type Supplies struct {
-	// These may be replaced before the first use. By default the processor is never short, and the
+	// These may be replaced before the first use. By default the processor is never short or full, and the
 	// round trip to the farthest other node is 0.
-	ProcessorIsShort func() bool
-	RoundTrip        func() time.Duration
+	ProcessorIsShort, ProcessorIsFull func() bool
+	RoundTrip                         func() time.Duration
 
 	bufferBytes int
 	turns       sync.Map // a *turnSupply for each other node, by its name
@@ -118,6 +118,7 @@ func NewSupplies(bufferBytes int) *Supplies {
 	return &Supplies{
 		bufferBytes:      bufferBytes,
 		ProcessorIsShort: func() bool { return false },
+		ProcessorIsFull:  func() bool { return false },
 		RoundTrip:        func() time.Duration { return 0 },
 		probes:           supply{size: probesAtOnce},
 		scratch:          newQueue(scratchFactor * bufferBytes),

@@ -213,6 +213,11 @@ func (a *Controller) measure() load {
 	l := load{strain: pieces.strain(), hasSlack: pieces.hasSlack(), startTime: 2*pieces.usual + 3*reads.usual}
 	queued := float64(a.queuedBytes.Load()) / float64(forDistance(mostQueuedBytes, roundTrip))
 	l.strain, l.hasSlack = max(l.strain, queued), l.hasSlack && queued < 0.25
+	if s := a.Supplies; s.ProcessorIsFull() {
+		// Another upload would only slow the others down, and all their pieces would wait in memory for longer.
+		held := float64(s.spares.inUse.Load()) / float64(s.bufferBytes/2)
+		l.strain, l.hasSlack = max(l.strain, held), l.hasSlack && held < 0.5
+	}
 	l.link = a.inflow.limit()
 	// Otherwise fewer reads would be no quicker, since all those that wait share one.
 	if a.Supplies.ProcessorIsShort() {

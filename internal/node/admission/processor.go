@@ -13,6 +13,8 @@ const (
 	processorEvery, leastWaits = 250 * time.Millisecond, 8
 	// A short processor has calm moments too, so it counts as short for a while.
 	shortFor = 2 * time.Second
+	// The processor is full once so many looks in a row, at least lookEvery apart, have found goroutines waiting.
+	fullLooks, lookEvery = 3, 20 * time.Millisecond
 )
 
 // Processor tells how long this process's goroutines have lately waited to run. That grows whether
@@ -23,6 +25,25 @@ type Processor struct {
 	// These are the runtime's totals when a mean was last taken.
 	waits   uint64
 	seconds float64
+
+	lookedAt time.Time
+	queues   int // how many looks in a row have found one
+}
+
+// IsFull reports whether goroutines have been waiting all the time of late. A host that stalls the machine now and then
+// makes the processor short, but not full.
+func (p *Processor) IsFull() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if since := time.Since(p.lookedAt); since >= lookEvery {
+		sample := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
+		metrics.Read(sample)
+		p.lookedAt, p.queues = time.Now(), p.queues+1
+		if since > processorEvery || sample[0].Value.Uint64() == 0 {
+			p.queues = 0
+		}
+	}
+	return p.queues >= fullLooks
 }
 
 // IsShort reports whether they have waited long.

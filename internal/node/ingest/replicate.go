@@ -12,6 +12,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/stack"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
@@ -51,7 +52,10 @@ func (s *Service) replicate(ctx context.Context, run *checkedRun, release func()
 			name, state := untried[0], state
 			ctx, t := s.Pace.Begin(copyCtx, name, run.bytes, minLate)
 			all, pending, untried = append(all, t), append(pending, t), untried[1:]
-			go func() { outcomes <- s.copyTo(ctx, state, name, run) }()
+			go func() {
+				stack.Grow()
+				outcomes <- s.copyTo(ctx, state, name, run)
+			}()
 		}
 	}
 	wanted := round.AcksNeeded
