@@ -22,6 +22,8 @@ import (
 // Asking for acks again reads the piece and copies it, as honest banks do all at once after a restart.
 func TestAckAgainKeepsToTheMemoryLimit(t *testing.T) {
 	const banks = 20
+	// With this setting a node has no ballast. That would allow 100 MB of garbage, which is no request's memory.
+	t.Setenv("GOGC", "15")
 	spec := clustertest.Small()
 	spec.Caps, spec.Federation.Model = slices.Repeat([]uint64{10}, banks), model.Flat(700_000)
 	spec.Configure = func(c *kit.NodeConfig) { c.BufferMB = 24 }
