@@ -49,6 +49,7 @@ type Controller struct {
 	pieces, copies, reads gauge
 	laggards              laggards
 	queuedBytes           atomic.Int64 // of the pieces that wait for turns
+	bufferedBytes         atomic.Int64 // of its leases, and of the pieces that have been retained since
 
 	mu       sync.Mutex
 	accounts map[Caller]*account // only owners of a certificate get one, which bounds the map

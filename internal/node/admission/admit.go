@@ -215,7 +215,7 @@ func (a *Controller) measure() load {
 	l.strain, l.hasSlack = max(l.strain, queued), l.hasSlack && queued < 0.25
 	if s := a.Supplies; s.ProcessorIsFull() {
 		// Another upload would only slow the others down, and all their pieces would wait in memory for longer.
-		held := float64(s.spares.inUse.Load()) / float64(s.bufferBytes/2)
+		held := float64(a.bufferedBytes.Load()) / float64(s.bufferBytes/2)
 		l.strain, l.hasSlack = max(l.strain, held), l.hasSlack && held < 0.5
 	}
 	l.link = a.inflow.limit()

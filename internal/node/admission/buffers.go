@@ -19,8 +19,6 @@ type spareBuffers struct {
 	mu    sync.Mutex
 	list  []*buffer
 	arena arena
-	// inUse counts the bytes of the others, which include those in the cache of pieces.
-	inUse atomic.Int64
 }
 
 // buffer goes back to the spares when the last of its users has released it.
@@ -29,6 +27,8 @@ type buffer struct {
 	free   func()
 	users  atomic.Int32
 	spares *spareBuffers
+	// countedIn, if set, has its bytes while it is in use.
+	countedIn *atomic.Int64
 	// spareSince is when it last came back.
 	spareSince time.Time
 }
@@ -43,7 +43,6 @@ func (s *spareBuffers) get(bytes int) *buffer {
 		b.data, b.free = s.arena.allocate(bytes)
 	}
 	b.users.Store(1)
-	s.inUse.Add(int64(len(b.data)))
 	return b
 }
 
@@ -65,7 +64,9 @@ func (s *spareBuffers) take(bytes int) *buffer {
 
 func (b *buffer) release() {
 	if b.users.Add(-1) == 0 {
-		b.spares.inUse.Add(-int64(len(b.data)))
+		if b.countedIn != nil {
+			b.countedIn.Add(-int64(len(b.data)))
+		}
 		b.spares.mu.Lock()
 		defer b.spares.mu.Unlock()
 		b.spares.list, b.spareSince = append(b.spares.list, b), time.Now()
