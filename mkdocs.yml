@@ -31,6 +31,7 @@ nav:
       - Setting up: docs/operations.md
       - Sizing: docs/sizing.md
       - Certificates and keys: docs/credentials.md
+      - An HSM, and your own CA: docs/own-ca.md
       - Administration: docs/administration.md
       - Undoing a bad round: docs/undo.md
       - Several models: docs/models.md

@@ -30,7 +30,7 @@ var audiences = []audience{
 	}},
 	{"authority", "the authority, which founds a federation and keeps its keys", []string{
 		"plan", "deal", "cert renew", "key rotate", "key confirm", "key new", "key show", "kit encrypt", "",
-		"cert rotate", "cert trust", "cert retire",
+		"cert request", "cert rotate", "cert trust", "cert retire",
 	}},
 	{"testing", "whoever tries, tests or measures SealedSum", []string{
 		"dev up", "dev stop", "dev start", "dev add", "dev restore", "dev down", "", "bench", "campaign",

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -26,13 +27,15 @@ func newJoinRequestCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "request --kit KIT NAME", Args: cobra.MaximumNArgs(1),
 		Short: "Make your private keys, and a request to the federation's authority",
-		Long: "Make your private keys, which never leave the folder, and a request that is not secret.\n" +
+		Long: "Make your private keys, which never leave the folder or their device,\n" +
+			"and a request that is not secret.\n" +
 			"Banks, nodes, operators and key holders all join this way. In a kit that is in use, this asks\n" +
 			"for new private keys, and changes nothing until the answer comes.",
 		Example: "  sealedsum join request --kit alder alder",
 	}
 	dir := cmd.Flags().String("kit", "", "the `folder` that will become your kit")
 	out := cmd.Flags().String("out", "", "`file` for the request (default: NAME.request)")
+	readDevice := addDeviceFlags(cmd)
 	require(cmd, "kit")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		current, _ := identity.ReadOwner(*dir)
@@ -41,13 +44,22 @@ func newJoinRequestCommand() *cobra.Command {
 			return usageError(cmd, errors.New("give the name under which you join, and a folder that is "+
 				"nobody else's kit"))
 		}
+		device, err := readDevice()
+		if err != nil {
+			return err
+		}
+		keyPEM, _ := identity.ReadSecret(*dir, filepath.Join(*dir, identity.KeyFile))
+		if identity.NamesDevice(keyPEM) && !cmd.Flags().Changed(signCommandFlag) {
+			return usageError(cmd, errors.New("this kit's key is in a device: make the new one there too, and give "+
+				"--sign-command and --public-key. For a key in a file, give --sign-command="))
+		}
 		// A bank that has lost its key has nothing to keep, and needs the new one all the more.
 		if _, lost := stateKey(*dir); lost == nil && current.Role == identity.Bank {
 			if err := keepStateKey(*dir); err != nil {
 				return err
 			}
 		}
-		text, err := inbox.NewRequest(*dir, name)
+		text, err := inbox.NewRequestWith(*dir, name, device)
 		if err != nil {
 			return err
 		}

@@ -123,7 +123,7 @@ func stateKey(dir string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return hkdf.Key(sha256.New, secret, nil, "sealedsum state key 2", stateKeyBytes)
+	return hkdf.Key(sha256.New, identity.SecretOfKey(secret), nil, "sealedsum state key 2", stateKeyBytes)
 }
 
 // stateCipher is AES-256-GCM with random nonces.

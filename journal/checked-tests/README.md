@@ -97,3 +97,4 @@ A test that was wrong may be replaced only by one as strict, and somebody else m
 - [Changed tests: larger shards](larger-shards.md)
 - [Changed tests: a crowd's calls to the ledger](a-crowds-calls.md)
 - [Changed tests: the memory for acks](memory-for-acks.md)
+- [Changed tests: new authorities by letter](authorities-by-letter.md)

@@ -83,37 +83,46 @@ func (f *federation) renew() *guide {
 
 func TestNewAuthorities(t *testing.T) {
 	f := newFederation(t)
-	g := follow(t, "credentials.md", "Replacing the certificate authorities")
-	trustEverywhere := func(orElse string) {
-		g.says("Every bank, operator, node and key holder runs")
-		for _, kit := range f.kits("banks/*", "operator", "nodes/*", "holders/*") {
-			said, err := f.try(g.command("sealedsum cert trust --kit KIT trust"), "KIT", kit)
-			if err != nil && orElse == "" {
-				t.Fatal(said)
-			} else if err != nil {
-				f.run(orElse, "KIT", kit)
-			}
+	// The script authority.txtar has the kits that were away.
+	g := follow(t, "credentials.md", "Replacing the certificate authorities", "sealedsum cert trust")
+	untilNobodyWaits := func() {
+		f.until("no certificate is waiting", func() bool {
+			said := f.run(g.command("sealedsum bank list") + " --kit olga")
+			return !regexp.MustCompile("waiting|not been seen").MatchString(said)
+		})
+	}
+	changes := 0
+	trustEverywhere := func() { // Banks and key holders run no command, and are never restarted.
+		changes++
+		f.run(g.command("sealedsum publish"))
+		g.says("Restart each node once its log says that the authorities have changed")
+		for _, node := range f.first.Nodes() {
+			f.until(node.Name+" has its letter", func() bool {
+				return strings.Count(string(must.Get(os.ReadFile(node.LogPath()))), "authorities have changed") == changes
+			})
+			f.find("not been seen.*node "+node.Name, f.run(g.command("sealedsum bank list")+" --kit olga"))
+			f.restartInTurn(node.Name)
 		}
-		g.says("Restart the nodes and the key holders one at a time, waiting for `/readyz`, and any bank's program")
-		f.restartInTurn(append([]string{"node-1", "node-2", "node-3"}, holders...)...)
-		f.startBanks()
+		g.says("Go on only once it shows none")
+		untilNobodyWaits()
+		for _, kit := range f.kits("banks/*", "operator", "nodes/*", "holders/*") {
+			f.run("cmp trust/node-ca.pem KIT/node-ca.pem && cmp trust/member-ca.pem KIT/member-ca.pem", "KIT", kit)
+		}
 	}
 	f.run(g.command("sealedsum cert rotate"))
 	g.says("Back up `kits/authority` before you send `trust` to anybody")
-	trustEverywhere("")
+	trustEverywhere()
 
 	f.renew()
-	g.says("Go on once it shows none")
-	f.until("no certificate is waiting", func() bool {
-		return !strings.Contains(f.run(g.command("sealedsum bank list")+" --kit olga"), "waiting")
-	})
+	g.says("again wait until the list shows nobody")
+	untilNobodyWaits()
 	g.says("let the rounds that are open now publish first")
 	f.roundsGoOn()
 
 	f.run(g.command("sealedsum cert retire"))
 	g.says("Back up `kits/authority` again")
 	f.run("cp -Rp kits/authority authority-backup")
-	trustEverywhere(g.command("sealedsum cert trust --kit KIT trust renewal.mail"))
+	trustEverywhere()
 
 	serials := func() [][]string {
 		status := f.run(g.command("sealedsum status") + " --kit olga")

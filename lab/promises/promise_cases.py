@@ -318,9 +318,7 @@ def the_list_of_models_never_goes_back_to_an_earlier_round(f):
 
 @case("K8", nodes=3, holders=4)
 def rounds_go_on_while_the_authorities_are_replaced_as_the_guide_says(f):
-    guide = (Path(__file__).resolve().parents[2] / "docs/credentials.md").read_text()
-    who = re.search(r"2\. Every (.*?) runs `sealedsum cert trust", guide, re.S)[1]
-    members = f.nodes + f.holders * ("holder" in who)
+    members = f.nodes + f.holders
     f.play()
     f.must("cert", "rotate", "--authority", f.authority, "--out", f.folder / "trust")
     for kit in f.operator, *map(f.kit, BANKS + members):

@@ -166,7 +166,11 @@ func write(spec Spec, key *ckks.Key, genesis policy.Genesis, out string) error {
 	federation := spec.public()
 	federation.Genesis, federation.Plan = genesis.Hash(), key.Plan().Request
 	federation.Founding = kit.Founding{Banks: len(spec.Banks), Expires: spec.Federation.notAfter()}
-	d, err := create(AuthorityDir(out), federation, genesis, key)
+	authority, err := spec.authority()
+	if err != nil {
+		return err
+	}
+	d, err := create(AuthorityDir(out), authority, federation, genesis, key)
 	if err != nil {
 		return err
 	}
@@ -257,16 +261,14 @@ type Dealer struct {
 	edition  func() (uint64, error)
 }
 
-func create(dir string, federation kit.Federation, genesis policy.Genesis, key *ckks.Key) (*Dealer, error) {
-	authority, err := identity.NewAuthority(federation.Name)
-	if err != nil {
-		return nil, err
-	}
+func create(
+	dir string, authority *identity.Authority, federation kit.Federation, genesis policy.Genesis, key *ckks.Key,
+) (*Dealer, error) {
 	if err := authority.Save(dir); err != nil {
 		return nil, err
 	}
 	genesis.Nodes = nil
-	err = errors.Join(federation.Write(dir), kit.WriteGenesis(dir, genesis),
+	err := errors.Join(federation.Write(dir), kit.WriteGenesis(dir, genesis),
 		kit.InstallKey(dir, key.ID(), key.Marshal(), 0), durable.MkdirAll(filepath.Join(dir, registerDir), 0o700))
 	if err != nil {
 		return nil, err

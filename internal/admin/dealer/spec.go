@@ -31,6 +31,8 @@ type Spec struct {
 	Spares     []Node     // get kits with which to join later, and are in no other kit
 	Holders    []Holder   // none means that uploads' keys come from the banks' shared secret
 
+	// CA, unless it is "", is a folder with the two certificate authorities. Otherwise the dealer makes them.
+	CA string
 	// Applicants has everybody above, if the Spec is from a cluster file.
 	Applicants []Applicant
 	// AllowsFewNodes says that the cluster file accepts the risks of fewer than five nodes.
@@ -117,6 +119,13 @@ func (s Spec) operators() []Operator {
 		return []Operator{{Name: DefaultOperator}}
 	}
 	return s.Operators
+}
+
+func (s Spec) authority() (*identity.Authority, error) {
+	if s.CA != "" {
+		return identity.ImportAuthority(s.CA)
+	}
+	return identity.NewAuthority(s.Federation.Name)
 }
 
 func (s Spec) check() error {

@@ -22,7 +22,12 @@ import (
 // NewRequest makes a member's private keys in dir, and returns the request that has their public
 // halves. Asking again gives the same keys, so a request that has been sent stays good.
 func NewRequest(dir, name string) ([]byte, error) {
-	signingRequest, err := identity.NewRequest(dir, name)
+	return NewRequestWith(dir, name, identity.Device{})
+}
+
+// NewRequestWith is NewRequest for a signing key that may be in a device.
+func NewRequestWith(dir, name string, d identity.Device) ([]byte, error) {
+	signingRequest, err := d.NewRequest(dir, name)
 	if err != nil {
 		return nil, err
 	}
@@ -46,7 +51,7 @@ func Receive(k *kit.Kit, bundle *mail.Bundle) error {
 	if err != nil {
 		return err
 	}
-	trust, err := identity.ReadTrust(k.Dir)
+	trust, err := identity.ReadNewestTrust(k.Dir, k.Spare)
 	if err != nil {
 		return err
 	}
@@ -79,7 +84,7 @@ func Receive(k *kit.Kit, bundle *mail.Bundle) error {
 	if err := takeNewFounders(k.Dir, letter.Files); err != nil {
 		return err
 	}
-	return k.TakeCertificate(letter)
+	return k.TakeLetter(letter, bundle)
 }
 
 // takeNewFounders is for a node that has asked, in the kit that it had, to be a founder of a restored cluster.
@@ -224,7 +229,7 @@ func join(dir string, answer *mail.Bundle, fingerprint string) error {
 // answerFiles are the only files that an answer may bring.
 var answerFiles = []string{
 	identity.NodeCAFile, identity.MemberCAFile, "retired-" + identity.NodeCAFile, "retired-" + identity.MemberCAFile,
-	kit.FederationFile, kit.GenesisFile, kit.NodeFile, kit.HolderFile,
+	identity.ChainFile, kit.FederationFile, kit.GenesisFile, kit.NodeFile, kit.HolderFile,
 }
 
 func writeFiles(dir string, files map[string][]byte) error {

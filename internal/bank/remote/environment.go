@@ -80,7 +80,7 @@ func (n *network) Dial(a api.Address) Node {
 		}
 		return err
 	}
-	config := n.ClientTLS(string(a.Name))
+	config := n.FollowingClientTLS(string(a.Name))
 	isThatNode := config.VerifyConnection
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		if err := isThatNode(state); err != nil {

@@ -19,7 +19,8 @@ const keysCheck = 250 * time.Millisecond
 // renewCertificate takes the node's own letter out of the ledger whenever an operator has published some.
 // Once its certificate is near its end, it also looks every minute, in case it has missed one.
 func (m *machine) renewCertificate(ctx context.Context) {
-	var copied *x509.Certificate
+	var copied, inUse *x509.Certificate
+	awaitsRestart := false
 	for orders, due := -1, time.Now(); ctx.Err() == nil; {
 		state, changed := m.ledger.Head()
 		isDue := !time.Now().Before(due)
@@ -46,8 +47,14 @@ func (m *machine) renewCertificate(ctx context.Context) {
 				m.log.Warn("the ledger still has the old certificate: restart this node before that expires", "error", err)
 			}
 		}
-		if state.NewestMail > 0 { // 'bank list' shows who lacks a renewal.
-			m.postbox.Saw(m.kit.Credentials.Self(), m.kit.Credentials.Certificate(), api.ThisProgram)
+		if cert := m.kit.Credentials.Certificate(); cert != inUse {
+			inUse, awaitsRestart = cert, m.kit.Credentials.AwaitsRestart()
+			if awaitsRestart {
+				m.log.Warn("the certificate authorities have changed: restart this node when it is its turn")
+			}
+		}
+		if state.NewestMail > 0 && !awaitsRestart { // 'bank list' shows who lacks a renewal.
+			m.postbox.Saw(m.kit.Credentials.Self(), inUse, api.ThisProgram)
 		}
 		orders = len(state.Orders)
 		clock.Await(ctx, changed, nil, min(time.Until(due), keysCheck))
@@ -89,7 +96,7 @@ func (m *machine) takeLetter(ctx context.Context, after uint64) error {
 	if err != nil {
 		return err
 	}
-	if err := m.kit.TakeCertificate(letter); errors.Is(err, kit.ErrOldLetter) {
+	if err := m.kit.TakeLetter(letter, bundle); errors.Is(err, kit.ErrOldLetter) {
 		return nil
 	} else if err != nil {
 		return err

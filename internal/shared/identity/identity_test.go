@@ -91,7 +91,7 @@ func TestClientAcceptsOnlyTheNamedNode(t *testing.T) {
 func TestMemberAuthorityCannotMakeANode(t *testing.T) {
 	a := must.Get(NewAuthority("ours"))
 	node := issue(t, a, Subject{Role: Node, Name: "node-1"})
-	forged := issue(t, &Authority{trust{nodes: a.members, members: a.members}, a.keys},
+	forged := issue(t, &Authority{trust: trust{nodes: a.members, members: a.members}, keys: a.keys},
 		Subject{Role: Node, Name: "node-2"})
 
 	client := &tls.Config{InsecureSkipVerify: true, Certificates: []tls.Certificate{forged.current().cert}}

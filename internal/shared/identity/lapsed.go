@@ -44,7 +44,7 @@ func (c *Credentials) LapsedPeer(state *tls.ConnectionState) (Identity, error) {
 	if state == nil || len(state.PeerCertificates) == 0 {
 		return Identity{}, errors.New("the connection has no certificate")
 	}
-	id, err := c.usable(state.PeerCertificates[0])
+	id, err := c.trust.Load().usable(state.PeerCertificates[0])
 	if err == nil && id.Role != Node {
 		return Identity{}, fmt.Errorf("%s is not a node", id)
 	}

@@ -29,5 +29,7 @@ func (a *Authority) Credentials(s Subject) (*Credentials, error) {
 		key:  key,
 		cert: tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key, Leaf: leaf},
 	}
-	return &Credentials{trust: a.trust, pair: pair}, err
+	c := &Credentials{pair: pair}
+	c.trust.Store(new(a.trust))
+	return c, err
 }

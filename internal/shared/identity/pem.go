@@ -1,12 +1,8 @@
 package identity
 
 import (
-	"crypto/ecdsa"
-	"crypto/elliptic"
-	"crypto/rand"
 	"crypto/x509"
 	"encoding/pem"
-	"errors"
 	"fmt"
 )
 
@@ -39,23 +35,3 @@ func ParseCertificate(certPEM []byte) (*x509.Certificate, error) {
 
 // EncodeCertificate returns a certificate in PEM form.
 func EncodeCertificate(cert *x509.Certificate) []byte { return encodePEM(certBlock, cert.Raw) }
-
-func newKey() (*ecdsa.PrivateKey, error) { return ecdsa.GenerateKey(elliptic.P256(), rand.Reader) }
-
-func encodeKey(key *ecdsa.PrivateKey) ([]byte, error) {
-	der, err := x509.MarshalPKCS8PrivateKey(key)
-	if err != nil {
-		return nil, err
-	}
-	return encodePEM(keyBlock, der), nil
-}
-
-var errNotP256 = errors.New("the key is not ECDSA P-256")
-
-func publicKey(key any) (*ecdsa.PublicKey, error) {
-	public, ok := key.(*ecdsa.PublicKey)
-	if !ok || public.Curve != elliptic.P256() {
-		return nil, errNotP256
-	}
-	return public, nil
-}

@@ -3,6 +3,7 @@ package identity
 import (
 	"crypto/aes"
 	"crypto/cipher"
+	"crypto/ecdsa"
 	"crypto/hkdf"
 	"crypto/sha256"
 	"crypto/tls"
@@ -61,12 +62,13 @@ type storedSession struct{ Ticket, State []byte }
 
 // SealSessions returns the TLS sessions for a later process to resume, or nil if there is nothing new. A session
 // stands in for the private key, so they are encrypted under that key, and for its present certificate only.
+// Those of a key in a device are never stored, or a copy of the disk could do without the device.
 func (c *Credentials) SealSessions() ([]byte, error) {
 	pair := c.current()
 	cache, stored := &pair.sessions, map[string]storedSession{}
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
-	if !cache.isNews {
+	if !cache.isNews || isInDevice(pair.key) {
 		return nil, nil
 	}
 	for node, session := range cache.byNode {
@@ -121,7 +123,11 @@ func (c *Credentials) OpenSessions(sealed []byte) error {
 }
 
 func (p *keyPair) sessionCipher() (cipher.AEAD, error) {
-	secret, err := p.key.Bytes()
+	private, ok := p.key.(*ecdsa.PrivateKey)
+	if !ok {
+		return nil, errors.New("the sessions of a key in a device are not stored")
+	}
+	secret, err := private.Bytes()
 	if err != nil {
 		return nil, err
 	}

@@ -31,7 +31,7 @@ func TestOnlyTheSameKeyAndCertificateResumeASealedSession(t *testing.T) {
 	expect("another key", issue(t, a, subject), sealed, false)
 
 	subject.NotAfter = time.Now().Add(time.Hour)
-	renewed := must.Get(a.certify(subject, &bank.pair.key.PublicKey))
+	renewed := must.Get(a.certify(subject, must.Get(publicKey(bank.pair.key.Public()))))
 	must.Do(os.WriteFile(filepath.Join(bank.dir, CertFile), renewed, 0o600))
 	expect("another certificate", must.Get(Load(bank.dir)), sealed, false)
 }

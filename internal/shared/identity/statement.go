@@ -1,6 +1,7 @@
 package identity
 
 import (
+	"crypto"
 	"crypto/ecdsa"
 	"crypto/rand"
 	"crypto/sha256"
@@ -13,7 +14,11 @@ import (
 
 // Sign signs a statement of the authority's own, for one purpose.
 func (a *Authority) Sign(purpose string, message []byte) ([]byte, error) {
-	return ecdsa.SignASN1(rand.Reader, a.keys[a.members.active[0]], digest(purpose, message))
+	ca := a.members.active[0]
+	if a.signsAsFormer {
+		ca = a.members.active[len(a.members.active)-1]
+	}
+	return a.keys[ca].Sign(rand.Reader, digest(purpose, message), crypto.SHA256)
 }
 
 // VerifyAuthority checks what [Authority.Sign] signed. A retired authority's word does not count.

@@ -16,7 +16,11 @@ import (
 )
 
 // trust is the authorities that an owner accepts.
-type trust struct{ nodes, members generations }
+type trust struct {
+	nodes, members generations
+	// issuers are those of the [ChainFile], which are not trusted.
+	issuers []*x509.Certificate
+}
 
 // generations are the certificates that one authority has had, newest first.
 type generations struct {
@@ -42,23 +46,32 @@ func (t *trust) of(role Role) generations {
 
 func (g generations) all() []*x509.Certificate { return slices.Concat(g.active, g.retired) }
 
-func readTrust(dir string) (t trust, err error) {
-	for file, g := range t.byFile() {
-		g.active, err = readCertificates(filepath.Join(dir, file))
-		if err != nil {
-			return t, err
+func readTrust(dir string) (trust, error) { return readTrustWith(dir, ReadProtected) }
+
+func readTrustWith(dir string, readFile func(string) ([]byte, error)) (t trust, err error) {
+	read := func(file string, isOptional bool) (certs []*x509.Certificate) {
+		if err == nil {
+			certs, err = readCertificatesWith(filepath.Join(dir, file), readFile)
+			if isOptional && errors.Is(err, fs.ErrNotExist) {
+				err = nil
+			}
 		}
-		g.retired, err = readCertificates(filepath.Join(dir, retiredFileOf(file)))
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return t, err
-		}
+		return certs
 	}
-	return t, nil
+	for file, g := range t.byFile() {
+		g.active, g.retired = read(file, false), read(retiredFileOf(file), true)
+	}
+	t.issuers = read(ChainFile, true)
+	return t, err
 }
 
 // readCertificates reads a file of one or more certificates.
-func readCertificates(path string) (certs []*x509.Certificate, err error) {
-	text, err := ReadProtected(path)
+func readCertificates(path string) ([]*x509.Certificate, error) {
+	return readCertificatesWith(path, ReadProtected)
+}
+
+func readCertificatesWith(path string, readFile func(string) ([]byte, error)) (certs []*x509.Certificate, err error) {
+	text, err := readFile(path)
 	if err != nil {
 		return nil, err
 	}
@@ -86,6 +99,9 @@ func (t *trust) write(dir string, writeFile func(string, []byte, fs.FileMode) er
 			return nil
 		}
 		return writeFile(filepath.Join(dir, file), text, 0o644)
+	}
+	if err := writeAll(ChainFile, t.issuers); err != nil {
+		return err
 	}
 	for file, g := range t.byFile() {
 		if err := writeAll(retiredFileOf(file), g.retired); err != nil {
@@ -136,12 +152,14 @@ func (t *trust) IsFromRetiredAuthority(s Signature) bool {
 	return err == nil && issuerAmong(cert, slices.Concat(t.nodes.retired, t.members.retired)) != nil
 }
 
+var errRetired = errors.New("is from a retired authority")
+
 // usable is issued for a certificate that is to open connections.
 func (t *trust) usable(cert *x509.Certificate) (Identity, error) {
 	id, err := t.issued(cert)
 	if err == nil && issuerAmong(cert, t.of(id.Role).active) == nil {
-		return Identity{}, fmt.Errorf("the certificate of %s is from a retired authority: get the file from "+
-			"the authority's last 'sealedsum cert renew', and run 'sealedsum cert trust --kit KIT DIR FILE' with it", id)
+		return Identity{}, fmt.Errorf("the certificate of %s %w: get the file from "+
+			"the authority's last 'sealedsum cert renew', and run 'sealedsum cert trust --kit KIT DIR FILE' with it", id, errRetired)
 	}
 	return id, err
 }
@@ -184,12 +202,9 @@ func installTrust(dir, from string, keepOld bool) error {
 	}
 	for file, g := range next.byFile() {
 		was := old.byFile()[file]
-		for _, cert := range was.all() {
-			if !slices.ContainsFunc(g.all(), cert.Equal) ||
-				slices.ContainsFunc(was.retired, cert.Equal) && slices.ContainsFunc(g.active, cert.Equal) {
-				return fmt.Errorf("%s is older than the kit's own, or is another federation's: get the newest from the authority",
-					filepath.Join(from, file))
-			}
+		if !g.extends(*was) {
+			return fmt.Errorf("%s is older than the kit's own, or is another federation's: get the newest from the authority",
+				filepath.Join(from, file))
 		}
 		// Whatever such an authority certified would be refused too, and its owner could not be reached.
 		if begins := g.active[0].NotBefore; time.Now().Before(begins) {

@@ -130,6 +130,9 @@ func OpenNodeOfAnyAge(dir string) (*Kit, NodeConfig, error) {
 	if err != nil {
 		return nil, NodeConfig{}, err
 	}
+	if external := &config.Ledger.External; external.CAFile == filepath.Join(dir, identity.NodeCAFile) {
+		external.CAFile = k.Credentials.NodeCAPath()
+	}
 	if err := refuseSecretKeys(dir, config.DataDir); err != nil {
 		return nil, NodeConfig{}, err
 	}

@@ -23,6 +23,9 @@ func forHost(host string, config *tls.Config) *tls.Config {
 	if config.ClientSessionCache != nil {
 		adapted.ClientSessionCache = nodeSessions{config.ClientSessionCache, node}
 	}
+	if config.InsecureSkipVerify { // It verifies the node's name by itself.
+		return adapted
+	}
 	// This is how crypto/tls lets a caller verify another name than the one that it
 	// sends. VerifyConnection does all that is skipped, on resumed sessions too.
 	adapted.InsecureSkipVerify = true
