@@ -22,18 +22,25 @@ type sessionCache struct {
 	isNews bool // since they were last sealed or opened
 }
 
-// sessions is the session cache of whichever pair is current.
-type sessions struct{ c *Credentials }
+// sessions is the cache of the pair that was current when a configuration was made. A ticket does not show which
+// certificate its handshake sent, so after a renewal that configuration resumes nothing.
+type sessions struct {
+	c    *Credentials
+	pair *keyPair
+}
 
 func (s sessions) Get(node string) (*tls.ClientSessionState, bool) {
-	cache := &s.c.current().sessions
+	if s.c.current() != s.pair {
+		return nil, false
+	}
+	cache := &s.pair.sessions
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	return cache.byNode[node], cache.byNode[node] != nil
 }
 
 func (s sessions) Put(node string, state *tls.ClientSessionState) {
-	cache := &s.c.current().sessions
+	cache := &s.pair.sessions
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	cache.put(node, state)
