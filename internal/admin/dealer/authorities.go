@@ -12,7 +12,9 @@ func TrustLetters(out string) string { return filepath.Join(out, "trust.mail") }
 
 // ChangeAuthorities takes one step in replacing the certificate authorities. It writes their certificates into the
 // folder out, and beside them a letter to each member that brings it those.
-func (d *Dealer) ChangeAuthorities(out string, step func(a *identity.Authority, dir string) error) (*mail.Cover, error) {
+func (d *Dealer) ChangeAuthorities(
+	out string, step func(a *identity.Authority, dir string) error,
+) (*mail.Cover, error) {
 	if err := step(d.authority, d.dir); err != nil {
 		return nil, err
 	}

@@ -13,7 +13,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
-// otherAction is that of a call which only asks how things stand, or prepares the next. It is recorded if it is refused.
+// otherAction is for a call that only asks how things stand, or prepares the next. Only its refusal is recorded.
 const otherAction = "call"
 
 // actions names what the audit log calls each route that hands over data or changes something.

@@ -63,7 +63,8 @@ func ImportAuthority(dir string) (*Authority, error) {
 	nodes, members := a.nodes.active[0], a.members.active[0]
 	// The ledger trusts all that the nodes' authority is above.
 	if isSameKey(a.keys[nodes], members.PublicKey) || slices.ContainsFunc(a.issuers, a.isOwn) {
-		return nil, fmt.Errorf("the two authorities in %s must have keys of their own, and neither may be above the other", dir)
+		return nil, fmt.Errorf("the two authorities in %s must have keys of their own, "+
+			"and neither may be above the other", dir)
 	}
 	return a, a.checkSerials()
 }

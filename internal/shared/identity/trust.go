@@ -159,7 +159,8 @@ func (t *trust) usable(cert *x509.Certificate) (Identity, error) {
 	id, err := t.issued(cert)
 	if err == nil && issuerAmong(cert, t.of(id.Role).active) == nil {
 		return Identity{}, fmt.Errorf("the certificate of %s %w: get the file from "+
-			"the authority's last 'sealedsum cert renew', and run 'sealedsum cert trust --kit KIT DIR FILE' with it", id, errRetired)
+			"the authority's last 'sealedsum cert renew', and run 'sealedsum cert trust --kit KIT DIR FILE' with it",
+			id, errRetired)
 	}
 	return id, err
 }
