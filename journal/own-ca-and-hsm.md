@@ -54,3 +54,13 @@ restart, because etcd reads its roots once.
 can issue, he can now also plant an authority of his own in the kits, and that outlasts the old key. Only a check
 outside the cluster can find that, so the manual has members compare fingerprints after a leak. Likewise, a read-only
 kit's state folder can now add authorities.
+
+## What was run
+
+`TestOwnCAAndHSM` runs the manual's blocks as they are written. It founds three nodes under an RSA root and an issuing CA,
+with six keys in SoftHSM, and then runs rounds, a renewal, a backup and a restore. The audit logs had all 31 events that
+it noted from outside. Once, by script, five nodes and six banks with keys in files moved to the same root and to
+SoftHSM by letters alone, with a checked round after each step. No real HSM was tried.
+
+That run showed an older fault: after a bank has new private keys, `sealedsum check` warns of the cluster's letter for
+its old ones. Rounds are not affected.
