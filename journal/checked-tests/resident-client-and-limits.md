@@ -18,11 +18,3 @@ A model that wrote none of these changes has read them. **The first two are as s
 - The test of Ctrl-C also shows that the bank works afterwards. `waits_for_round_2` may return just before the fetch begins, which only widens the moment at which its callers strike.
 - The four tests that were expected to fail asked for a refusal or an average that the product does not give. Nothing was mended. They now pin what it does give, and three of them pin the remedy too.
   That is right only as far as the argument in [the limits](../limits-of-training.md) is.
-
-`test_trees.py` was rewritten with the trees, and no list has that:
-
-| old | new | verdict |
-| --- | --- | --- |
-| `test_the_trees_are_as_good_as_xgboosts_on_the_pooled_rows` | `test_the_example_does_as_well_as_xgboost_on_the_pooled_rows` | The example and its score are others, so the limits cannot be compared. It must now also beat the smallest bank |
-| `test_xgboost_sends_every_row_to_the_leaf_that_it_was_trained_in` | `test_without_noise_or_pipeline_they_are_xgboosts_trees` | It has the same subject and more settings, on a played cluster. Other tests hold a real cluster to the played one, byte for byte |
-| `test_banks_whose_settings_or_columns_differ_are_refused` | `test_banks_that_differ_are_named_before_any_row_is_summed` | Stricter for named columns. It has no case of a bare array whose columns are in another order, which the old example refused |

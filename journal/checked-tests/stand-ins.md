@@ -24,7 +24,7 @@
 
 A model that wrote none of these changes has read them. **One is weaker in part, and the rest are as strict as before.**
 
-- **`TestNodeWhoseFsyncFailsSignsNothing` no longer tries a copy.** The piece used to reach the failing node from another replica, and now comes from the bank. Both ways should be tried.
+- **`TestNodeWhoseFsyncFailsSignsNothing` no longer tries a copy.** The piece used to reach the failing node from another replica, and now comes from the bank. Since this verdict, it tries both ways.
 - The new tests of the jury run every node's loops, and pin each step of the marks, which the scripted ones did not.
 - The cut is now played only on nine nodes, where the rule's old test had five. On five, in one run by hand, one side sat out and nobody was marked down. A node of either side that then died was marked.
 - The changed times in `putoff_test.go` follow the new rule, and are still exact.

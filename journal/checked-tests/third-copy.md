@@ -28,7 +28,7 @@ A model that wrote none of these changes has read them. **One test that did not 
 - **`TestAStrikeVoidsTheSumsWithItsEntryAndNoSavedPiece` struck nothing out any more.** It held back only fetches, so the pushed piece saved the entry. It still passed, because that bank's value was exactly the average of the others.
   Its nodes now count as busy, it waits for the strike, and it has another bank. It fails if a node deletes its earlier sums for one with a pending entry.
 - **`TestFingerprintStopsMiscounts` no longer meets a miscounted sum that is the third copy.** A mark does not check the sum's fingerprint, so two replicas with the same bug would give a receipt for it. The pieces stay in that case, since their deletion does check it.
-- **`checkMarks` does not look again at an entry with three acks when it becomes saved.** The bank's own question to the disks has to cover that moment.
+- **`checkMarks` does not look again at an entry with three acks when it becomes saved.** The bank's own question to the disks has to cover that moment, and the oracle now checks those answers too.
 - The disks of 30 updates still fill, since the test fails if all 40 banks get a receipt.
 - `TestAStandbyTakesOverAtOnceFromAQuietNodeAndAsksLittle` lost the check of an order that went with the probes. It gained the check that the standby waits its whole time.
 - `pending.txt` keeps every refusal that it had, and adds a restart and a different sum.

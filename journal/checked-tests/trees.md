@@ -1,9 +1,14 @@
 # Changed tests: boosted trees
 
-Nobody else has checked these yet. The old tests were of `boost` in `examples/trees`, which `sealedsum.trees.train` has replaced.
+The old tests were of `boost` in `examples/trees`, which `sealedsum.trees.train` has replaced.
 
 | old | new | why |
 | --- | --- | --- |
 | `test_the_trees_are_as_good_as_xgboosts_on_the_pooled_rows`: a ROC area within 0.005 of pooled XGBoost | `test_the_example_does_as_well_as_xgboost_on_the_pooled_rows`: a precision-recall area within 0.01, and above the smallest bank's | The example now prints the precision-recall area, since the ROC area hid one that was 40% too low. The floor of 0.84 became 0.36 because the measure is another: on these rows XGBoost has about 0.86 and 0.39. The allowance of 0.01 is the target for that area, which varies more between seeds |
 | `test_xgboost_sends_every_row_to_the_leaf_that_it_was_trained_in`: one objective, to 1e-4 | `test_without_noise_or_pipeline_they_are_xgboosts_trees`: 13 cases, margins to 1e-4 | It has the same comparison, with categories, weights and constraints. It plays the cluster in memory, and `test_trees.py` shows that a real one gives the same bytes |
 | `test_banks_whose_settings_or_columns_differ_are_refused`: rate, names, and order without names | `test_banks_that_differ_are_named_before_any_row_is_summed` | It also demands the bank's name, and that no row was summed. **The case without names is gone.** The example guessed at swapped columns from their means, which needs a sum of rows, and would refuse honest banks whose customers differ. The guide says to use a DataFrame |
+
+## The verdict
+
+A model that wrote none of these changes has read them. The first two rows are as strict as before, in other measures.
+**The third has lost a check, and so has the product:** banks whose bare arrays have their columns in different orders now train a wrong model with no refusal. The old example refused that case.
