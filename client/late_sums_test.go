@@ -13,6 +13,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/bank/sharing"
 	"github.com/sealedsum/sealedsum/internal/shared/holders"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -72,6 +73,36 @@ func TestARoundWithAFalseSumCanBeFetchedThoughALaterOneHasPublished(t *testing.T
 		time.Sleep(time.Minute)
 		if err := w.fetch(0, 1); err != nil {
 			w.Fatal("LOST: round 1 has published, and cannot be fetched:", err)
+		}
+	})
+}
+
+func TestARoundWithAFalseSumCanBeMendedForAsLongAsItIsRetained(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: it plays more rounds than are retained by default")
+	}
+	spec := specOf(3, 3, 4)
+	spec.Federation.RetainRounds = 20
+	inMemory(t, spec, func(w *world) {
+		w.publishWithAFalseSum()
+		const last = 1 + policy.DefaultRetainRounds
+		w.intercept(func(e *exchange) { // The liar now only keeps quiet about round 1.
+			var a holders.Answer
+			if e.URL.Path == "/v1/holder/answers" && json.Unmarshal(e.body, &a) == nil && a.Sum != nil &&
+				a.Sum.Seat == 0 && w.state().Latest == last {
+				a.Sum = nil
+				e.body = must.Get(json.Marshal(a))
+			}
+			e.deliver()
+		})
+		for n := round.Number(2); n <= last; n++ {
+			w.submit(uint64(n), 0, 1, 2)
+			w.manifest(n)
+		}
+		w.startHolder(holderName(3))
+		time.Sleep(10 * time.Second)
+		if err := w.fetch(0, 1); err != nil {
+			w.Fatal("LOST: round 1 is retained, and cannot be fetched:", err)
 		}
 	})
 }

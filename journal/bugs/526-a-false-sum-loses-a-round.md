@@ -1,6 +1,6 @@
 # Bug 526: One key holder's false sum loses a round
 
-Status: fixed, as far as seven honest holders answer within 12 rounds.
+Status: fixed, as far as seven honest holders answer while the round is retained.
 
 It was known from the design (K5). With one holder of four away and another lying, a round published that nobody could ever fetch.
 
@@ -38,6 +38,16 @@ A thief of four holders' keys gains nothing that the nodes' copies of the sealed
 
 The tests are `TestARoundWithAFalseSumCanBeFetchedThoughALaterOneHasPublished`, and those in `internal/bank/holder/past_test.go`.
 
+## For the whole retention
+
+Two holes were left. A retention above 12 outlived the shares. And the 12 were counted in round numbers, so twelve abandoned rounds, or any restore, deleted the shares of a round that was still retained.
+
+A holder now counts the later rounds by its own pledges. And each node that lodges the sums names the retention, of which the holder takes the longest. Two nodes lodge in each round, so a liar cannot shorten it.
+A liar can lengthen it to 256 rounds, which only matters while a holder is away, and a full disk deletes those rounds first. We had rejected a node's word because we thought only of one node.
+The signed orders were the other source. But holders read only the first model's, which lack an added model's later settings.
+
+The tests are `TestARoundWithAFalseSumCanBeMendedForAsLongAsItIsRetained`, which failed with the retention left out of the call, and `TestSharesStayForTheLongestRetentionThatANodeNames`.
+
 ## What has no fix
 
-Four lost disks of ten leave six shares, and six must reveal nothing.
+Four lost disks of ten leave six shares, and six must reveal nothing. That is [a limit](../limits.md#f-six-key-holders-must-reveal-nothing).

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
+	"strconv"
 
 	"github.com/sealedsum/sealedsum/internal/shared/holders"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
@@ -15,8 +17,10 @@ import (
 // round is unmasked, a holder deletes a round's shares only if no further sum can be needed.
 
 const (
-	// keptPastRounds is for how long the others stay: as long as nodes retain a round by default.
+	// keptPastRounds is for how many later rounds the others stay at least: as long as nodes retain one by default.
 	keptPastRounds = policy.DefaultRetainRounds
+	// retentionFile, in a round's folder, has the longest retention that a node has named, if that is longer.
+	retentionFile = "retention"
 	// These files in a round's folder say that it has enough sums, and that it is kept although it is past.
 	settledMark, pastMark = "settled", "past"
 )
@@ -41,6 +45,25 @@ func (h *Holder) noteIfSettled(scope holders.Scope, sums []round.KeySum) {
 	}
 }
 
+// noteRetention believes the longest that any node names. Two name it in each round, so a liar cannot shorten it.
+// Shares are of no use once the pledges are gone, which bounds what a liar can have a holder keep.
+func (h *Holder) noteRetention(scope holders.Scope, rounds int) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if rounds = min(rounds, keptPledges); h.rounds[scope] == nil || rounds <= h.disk.retentionOf(scope) {
+		return
+	}
+	if err := h.disk.Replace(h.disk.roundPath(scope, retentionFile), []byte(strconv.Itoa(rounds))); err != nil {
+		h.Log.Warn("cannot note the retention", "round", scope.Round, "error", err) // The next round's will do.
+	}
+}
+
+func (d disk) retentionOf(scope holders.Scope) int {
+	text, _ := d.Read(d.roundPath(scope, retentionFile))
+	rounds, _ := strconv.Atoi(string(text))
+	return max(rounds, keptPastRounds)
+}
+
 func (d disk) isPast(scope holders.Scope) bool {
 	_, err := d.Read(d.roundPath(scope, pastMark))
 	return err == nil
@@ -54,12 +77,27 @@ func (d disk) mayBeNeeded(scope holders.Scope) bool {
 }
 
 // passRoundsBefore deletes the shares of a model's earlier rounds, or marks them as past.
+// It counts the rounds since by their pledges, since an abandonment or a restore makes the numbers jump.
 func (d disk) passRoundsBefore(unmasked holders.Scope) error {
 	scopes, err := d.rounds()
+	scopes = slices.DeleteFunc(scopes, func(s holders.Scope) bool {
+		return s.Model != unmasked.Model || s.Round >= unmasked.Round
+	})
+	pledged, unlisted := d.recordsBefore("pledges", unmasked)
+	err = errors.Join(err, unlisted)
+	retention := 0
 	for _, scope := range scopes {
+		retention = max(retention, d.retentionOf(scope))
+	}
+	for _, scope := range scopes {
+		since := 1
+		for _, n := range pledged {
+			if n > scope.Round {
+				since++
+			}
+		}
 		switch {
-		case scope.Model != unmasked.Model || scope.Round >= unmasked.Round:
-		case unmasked.Round-scope.Round >= keptPastRounds || !d.mayBeNeeded(scope):
+		case since >= retention || !d.mayBeNeeded(scope):
 			err = errors.Join(err, d.endRound(roundName(scope)))
 		case !d.isPast(scope):
 			if failure := d.Create(d.roundPath(scope, pastMark), nil); !errors.Is(failure, fs.ErrExist) {

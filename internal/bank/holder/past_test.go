@@ -26,6 +26,32 @@ func (p *panel) keepsFirstRound(seat int) bool {
 	return slices.Contains(must.Get(p.holders[seat].disk.rounds()), p.envelopes[0].Header.Scope)
 }
 
+// moveOn leaves a holder as if it had unmasked so many rounds since the first, with many abandoned in between.
+func (p *panel) moveOn(seat, rounds int) {
+	h, last := p.holders[seat], holders.Scope{}
+	for range rounds {
+		last.Round += 100
+		must.Get(h.disk.recordOnce(h.disk.pledgePath(last), []byte("a set")))
+	}
+	h.forgetBefore(last)
+}
+
+func TestSharesStayForTheLongestRetentionThatANodeNames(t *testing.T) {
+	t.Parallel()
+	p := newPanelWithLimit(t, 0)
+	sums := p.unmaskFirstRound()[:6]
+	for seat, c := range []struct{ named, kept int }{{20, 20}, {1 << 30, keptPledges}} {
+		p.ask(seat, holders.Call{Lodge: sums, RetainRounds: c.named})
+		p.ask(seat, holders.Call{Lodge: sums, RetainRounds: 13})
+		p.restart(seat)
+		for _, since := range []int{c.kept - 1, c.kept} {
+			if p.moveOn(seat, since); p.keepsFirstRound(seat) != (since < c.kept) {
+				t.Errorf("after %d of %d rounds, the shares are kept: %v", since, c.named, p.keepsFirstRound(seat))
+			}
+		}
+	}
+}
+
 func TestSharesOutliveTheNextRoundOnlyIfALateSumMayNeedThem(t *testing.T) {
 	t.Parallel()
 	p := newPanelWithLimit(t, 0)
@@ -36,11 +62,11 @@ func TestSharesOutliveTheNextRoundOnlyIfALateSumMayNeedThem(t *testing.T) {
 		p.ask(seat, holders.Call{Lodge: lodged})
 		p.holders[seat].forgetBefore(holders.Scope{Round: 2})
 		p.restart(seat)
-		p.holders[seat].forgetBefore(holders.Scope{Round: keptPastRounds})
+		p.moveOn(seat, keptPastRounds-1)
 		if p.keepsFirstRound(seat) != (seat > 0) {
 			t.Errorf("holder %d keeps the shares: %v", seat, p.keepsFirstRound(seat))
 		}
-		p.holders[seat].forgetBefore(holders.Scope{Round: 1 + keptPastRounds})
+		p.moveOn(seat, keptPastRounds)
 		if p.keepsFirstRound(seat) {
 			t.Errorf("holder %d keeps the shares of a round that has expired", seat)
 		}

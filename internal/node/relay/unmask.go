@@ -136,8 +136,9 @@ func (r *Relay) LodgeSums(ctx context.Context, theRound *round.Round) {
 	ctx, cancel := context.WithTimeout(ctx, timing.ProbeTimeout)
 	defer cancel()
 	p := r.panelOf(theRound)
+	state, _ := r.View.State()
 	o := p.askAll(ctx, p.present(), p.Threshold, false, func(int) holders.Call {
-		return holders.Call{Lodge: theRound.KeySums}
+		return holders.Call{Lodge: theRound.KeySums, RetainRounds: state.RetentionOf(theRound.Number)}
 	})
 	if len(o.answers) <= p.Corrupt() {
 		r.Log.Warn("too few key holders have said that they keep the round's key sums", "round", theRound.Number)

@@ -25,6 +25,8 @@ type Call struct {
 	SumAgain bool `json:"sum_again,omitempty"`
 	// Lodge gives a holder the sums that a round's manifest will have. It keeps the first set from each node.
 	Lodge []round.KeySum `json:"lodge,omitempty"`
+	// RetainRounds goes with Lodge, and says for how many more rounds the nodes will keep this one.
+	RetainRounds int `json:"retain_rounds,omitempty"`
 	// Lodged asks for one of the different sets that it has been given, counted from 1. The answer has Sums.
 	Lodged int `json:"lodged,omitempty"`
 	// Lacks asks which of some uploads a holder has no share of. The answer has Lacking.
