@@ -64,4 +64,5 @@ The script now passes, and `TestWhichRoundsSeveralRestoresLeaveLost` has five se
 ## Every loss has a plan
 
 `sealedsumd restore` is gone, and a recovery that gives up rounds now has [a plan that the authority permits](../permits.md). So the authority notes both, and refuses another operator's plan from a round that either gave up.
-`TestNoOtherOperatorGoesOnFromARoundThatARecoveryGaveUp` tests that. A plan that was made while no node answered names no latest round, so the authority learns nothing from it.
+`TestNoOtherOperatorGoesOnFromARoundThatARecoveryGaveUp` tests that. A plan that was made while no node answered names no latest round. The authority takes it to have given up any round before its first, until a plan for the same recovery says more.
+So another operator's restore from an older backup then needs the flag, even if that backup is the right one. `TestAPlanThatNamesNoLatestRoundMayHaveGivenUpAny` tests that. What the flag does is [a limit](../limits.md#e-a-restore-knows-only-what-it-is-given).

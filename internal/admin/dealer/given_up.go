@@ -22,17 +22,22 @@ type permitted struct {
 }
 
 // givesUp returns a round that a later restore would go on from, and that this one has lost, or 0.
+// A plan that was made while no node answered names no latest round, so any before its first may be lost.
 func (p permitted) givesUp(later permitted) (n round.Number) {
-	for model, latest := range p.Latest {
-		if its := later.Latest[model]; latest < its && its < p.FirstRound {
+	for model, its := range later.Latest {
+		if latest, isKnown := p.Latest[model]; (isKnown || len(p.Latest) == 0) && latest < its && its < p.FirstRound {
 			n = max(n, its)
 		}
 	}
 	return n
 }
 
-// mayHaveResumed is false if one of its founders still has the same empty disk.
+// mayHaveResumed is false if one of its founders still has the same empty disk, or if the later plan only adds the
+// latest rounds to the same recovery.
 func (p permitted) mayHaveResumed(later permitted) bool {
+	if len(p.Latest) == 0 && p.FirstRound == later.FirstRound {
+		return false
+	}
 	return !slices.ContainsFunc(p.Vacancies, func(v string) bool { return slices.Contains(later.Vacancies, v) })
 }
 
@@ -53,10 +58,10 @@ func (d *Dealer) notePermitted(operator string, w *policy.Warrant) error {
 		case n == 0:
 			standing = append(standing, earlier)
 		case earlier.Operator != operator && !w.Plan.DespiteLostRounds:
-			return fmt.Errorf("a restore or recovery by %s gave up round %d, which is this plan's latest, and banks have "+
-				"been told that it is lost: have the operator plan with a backup from after that, or the one that "+
+			return fmt.Errorf("a restore or recovery by %s %s round %d, which is this plan's latest, and banks have "+
+				"been told of each lost round: have the operator plan with a backup from after that, or the one that "+
 				"it went on from. If it never resumed, or no other is left, plan with --despite-lost-rounds",
-				earlier.Operator, n)
+				earlier.Operator, map[bool]string{true: "gave up", false: "may have given up"}[len(earlier.Latest) > 0], n)
 		}
 	}
 	return d.writeNote(permittedFile, append(standing, now))

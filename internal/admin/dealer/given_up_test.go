@@ -102,3 +102,30 @@ func TestNoOtherOperatorGoesOnFromARoundThatARecoveryGaveUp(t *testing.T) {
 		}
 	}
 }
+
+func TestAPlanThatNamesNoLatestRoundMayHaveGivenUpAny(t *testing.T) {
+	out, _, err := dealExample(t)
+	must.Do(err)
+	d := must.Get(Open(AuthorityDir(out)))
+	recoverBy := func(operator string, latest map[string]round.Number) {
+		plan := policy.RestorePlan{RecoverWith: 100, Latest: latest, Time: time.Now()}
+		must.Do(plan.Sign(must.Get(d.authority.Credentials(identity.Subject{Role: identity.Operator, Name: operator}))))
+		must.Get(d.PermitRecovery(plan))
+	}
+	restore := func(latest round.Number) error {
+		return permitFor(d, "oscar", policy.RestorePlan{
+			Key: d.Key().ID(), Founders: []policy.Founder{{Vacancy: "a"}}, Latest: map[string]round.Number{"": latest},
+		})
+	}
+	recoverBy("olga", nil)
+	if err := restore(2); err == nil || !strings.Contains(err.Error(), "may have given up round 2") {
+		t.Errorf("a backup from before the recovery gives %v", err)
+	}
+	if err := restore(100); err != nil {
+		t.Errorf("a backup from after it gives %v", err)
+	}
+	recoverBy("otto", map[string]round.Number{"": 2})
+	if err := restore(2); err != nil {
+		t.Errorf("the backup from which it is now known to have gone on gives %v", err)
+	}
+}
