@@ -24,13 +24,13 @@ const lettersFile = "letters"
 func (m *machine) keepLetters(ctx context.Context) {
 	for saved := uint64(0); m.voter != nil && ctx.Err() == nil; {
 		state, changed := m.ledger.Head()
-		if state.HeadRevision != 0 && state.NewestMail != saved {
+		if state.HeadRevision != 0 && state.LastMail != saved {
 			if err := m.saveLetters(ctx); err != nil {
 				m.log.Debug("could not save the nodes' letters", "error", err) // The ledger and the store have their alerts.
 				clock.Sleep(ctx, timing.SlowRetry)
 				continue
 			}
-			saved = state.NewestMail
+			saved = state.LastMail
 		}
 		clock.Await(ctx, changed, nil, timing.Idle)
 	}
