@@ -25,27 +25,52 @@ added models, notices, nodes with empty disks and restored clusters by the paths
 
 | order | operators | why |
 | --- | --- | --- |
-| revoke, drain, remove, abandon, revert, remove a model, resume, expire now | two | they are final |
+| revoke, drain, remove, abandon, revert, remove a model, recover, resume, expire now | two | they are final |
 | a lower retention | two | later rounds would expire before anybody noticed |
 | unpin | two | the round may expire at once |
 | a new key | two | no node can tell that it is the authority's. A false one bars the real key for good |
 | bar keys | two, unless they are the present or former ones | it could bar a key that is not yet published |
 | a new shape | two | a model of differences forgets the tensors that it drops |
-| abandon a round that has no receipt | one | nothing is lost but a number. `publish` does that by itself |
+| abandon a round that has no receipt | one | nothing is lost but a number. `publish` does that by itself. It is refused while the ledger may have lost receipts, since such a round only looks empty |
 | add a model, pin, enrol | one | they use up a name or a place, and can be removed, unpinned or suspended |
 | open, await a key, suspend, any other setting, announce letters, keep a node | one | another order undoes them |
 
 A node or an operator cannot be suspended. One operator who could suspend the others would lock the federation.
 
+## A recovery
+
+The ledger has stopped, so there is nowhere to file a proposal. At first one operator was therefore enough, and its false word about the nodes that are gone could lose receipts.
+
+| option | verdict |
+| --- | --- |
+| The first operator signs a file, which the second carries with the request | The second could use it again in a later outage, unless it named each node's start. It then says no more than each node could remember |
+| The authority's permit stands in for the second | Only `--first-round` has one. It names no node, and lasts seven days |
+| **Each node remembers the first operator's word, and obeys when another gives the same** | Chosen. It is the same two commands as for any order, and nothing is signed that could be used again |
+
+A proposal lapses after a day, when the node restarts or its log moves, and when its operator is revoked. A lost kit locks nothing: nodes check a certificate without the ledger, so the authority can deal another during the outage.
+The price is that an outage which needs an operator now waits for two. `sealedsumd override` needs no second, since it takes each node's own machine.
+
+## An operator's other calls
+
+| call | what one operator can do with it |
+| --- | --- |
+| restore, and its files | Nothing without empty disks and the authority's warrant |
+| post letters | Only the authority's, and never an older one over a newer |
+| announce letters | It can name an edition so high that it stays the highest. A tester, which is a model, found that nodes then never saved a later renewal's letters to their disks. They now go by the last announcement. Each bank's first call in a round still reads its letter from then on |
+| note a backup | It can make the status show a backup that does not exist. Nothing is deleted on that word |
+| hand over early, read the disks again, ask for a tip | They cost the nodes some work. The last can put back a round that had published |
+
+This table is by reading.
+
 ## Tests
 
-`client/two_operators_test.go` gives each order with no approval and with four false ones, to a node and to a view, and shows some to a bank. `two-operators.txtar` has the commands, and a lost kit.
+`client/two_operators_test.go` gives each order with no approval and with four false ones, to a node and to a view, and shows some to a bank. `two-operators.txtar` has the commands, and a lost kit. `a-recovery-takes-two-operators.txtar` has a recovery.
 
 Outside scripts that deal a federation with two operators, and then have one of them revoke, drain, restore or publish a key, now see that order only proposed. They need `allow_one_operator_to_act_alone` in their cluster files.
 
 ## What is open
 
-- `recover` needs only one operator, and the authority's permit if it gives up rounds. The ledger has stopped then, so there is nowhere to file a proposal. The second operator would have to sign the request itself.
+- The chain of orders and the roster never shrink. So an operator can leave both longer for good, and can keep the others' orders waiting by giving its own without pause.
 - An operator and a lying node can abandon a round that has receipts, by calling it empty. Only the node that takes the order checks that.
 - Whoever is shown an order without its chain cannot tell that its proposal was withdrawn. So a signed proposal to revoke a node, with a second operator and a lying node, still counts with some readers.
 - A restore can take several turns of the two operators. It took five commands when it had to repeat the rule itself, a new key and a revert.

@@ -28,7 +28,8 @@ func newRecoverCommand() *cobra.Command {
 		Long: "Let a ledger that has stopped go on without nodes that are gone for good. They must really be\n" +
 			"off, and not just cut off. Every other node must be running.\n\n" +
 			"The command shows each node's log and what would be lost, and then asks. If a receipt could be\n" +
-			"lost, it does nothing without one more flag, and says which.\n\n" +
+			"lost, it does nothing without one more flag, and says which. Where two operators must approve\n" +
+			"what cannot be undone, the second gives the same command within a day.\n\n" +
 			"--first-round needs the authority's permit. Write a plan with --out, which the authority answers\n" +
 			"with 'sealedsum key confirm --plan', and give that answer as --permit. In a trial, where the kit\n" +
 			"still lies beside the authority's folder, neither is needed.",
@@ -132,6 +133,7 @@ func recoverLedger(cmd *cobra.Command, flags *kitFlags, c *remote.Cluster, word 
 			return err
 		}
 	}
+	markApproved(cmd)
 	_ = expectRecovery(flags.stateFolder(), word.FirstRound) // If the kit cannot be written to, that is said below.
 	if err := o.Recover(ctx, word, flags.patience, func(why string) { cmd.PrintErrln("Waiting for", why) }); err != nil {
 		return err

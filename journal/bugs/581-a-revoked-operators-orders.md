@@ -26,3 +26,6 @@ The revoked operator's other orders, such as `round abandon`, `publish` and `rev
 
 **The authority's permit.** Nodes now give up rounds [only with the authority's permit](../permits.md), which an operator that it has struck off cannot get. Two of five cannot recover without giving up rounds, so the tester's case cannot begin.
 `TestARevokedOperatorCannotHaveRoundsGivenUp` tests that. The expected failure stays, for an authority that was never told of the revocation, and for two voters of four or fewer, which can recover with no permit.
+
+**Two operators.** Where the federation needs two, [a recovery does too](../two-operators.md#a-recovery), so one revoked operator cannot begin this, whatever the authority knows.
+What is left needs a federation in which one operator may act alone, or nodes that have also missed the order that ended that. It is a stop, which the fault model allows a compromised operator. We did not build a way for nodes to drop signed orders.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/api"
@@ -94,27 +95,22 @@ func (o *Outage) compareLogs(ctx context.Context, heard Survey) (err error) {
 	return nil
 }
 
-func isSame(a *api.Recovery, b api.Recovery) bool {
-	return a != nil && slices.Equal(a.Gone, b.Gone) && a.FirstRound == b.FirstRound &&
-		a.DisksAreCurrent == b.DisksAreCurrent && a.MissedNothing == b.MissedNothing
-}
-
 // TakeAsRepeat reports whether this very recovery has brought the ledger back. ToTell then has the nodes that took it.
 func (o *Outage) TakeAsRepeat(r api.Recovery) bool {
-	hasFinished := func(s *api.Standing) bool { return isSame(s.Recovered, r) }
+	hasFinished := func(s *api.Standing) bool { return s.Recovered.IsSame(r) }
 	if !o.LedgerWorks || len(o.Nodes.Where(hasFinished)) == 0 || o.CheckGone(o.Nodes, r.Gone) != nil {
 		return false
 	}
 	o.ToTell = o.Nodes.Where(func(s *api.Standing) bool {
 		isKeptOut := s.IsWaiting && r.FirstRound == 0 // Rounds are never given up twice.
-		return hasFinished(s) || isSame(s.Recovery, r) || isKeptOut
+		return hasFinished(s) || s.Recovery.IsSame(r) || isKeptOut
 	})
 	return true
 }
 
 // IsUnderWay reports whether a node has taken this very word, and the ledger is not yet back.
 func (o *Outage) IsUnderWay(r api.Recovery) bool {
-	return !o.LedgerWorks && len(o.Nodes.Where(func(s *api.Standing) bool { return isSame(s.Recovery, r) })) > 0
+	return !o.LedgerWorks && len(o.Nodes.Where(func(s *api.Standing) bool { return s.Recovery.IsSame(r) })) > 0
 }
 
 // MayBeRestarting names the nodes that show no log and are not named as gone, while there is no ledger.
@@ -162,18 +158,28 @@ func (o *Outage) Check(r api.Recovery, first round.Number) error {
 }
 
 // Recover gives the nodes the operator's word, and waits until they have a ledger again.
+// If that takes two operators and no other has given it, the nodes only keep it, and the error is a [*Proposed].
 func (o *Outage) Recover(ctx context.Context, r api.Recovery, patience time.Duration, waiting func(string)) error {
+	var lacksApproval atomic.Bool
 	err := o.ToTell.each(func(row NodeRow) error {
-		if isSame(row.Standing.Recovery, r) || o.LedgerWorks && isSame(row.Standing.Recovered, r) {
+		if row.Standing.Recovery.IsSame(r) || o.LedgerWorks && row.Standing.Recovered.IsSame(r) {
 			row.Standing.Start = "" // It has started afresh already.
 			return nil
 		}
 		word := r
 		word.Start = row.Standing.Start
-		return row.Conn.Recover(ctx, word)
+		err := row.Conn.Recover(ctx, word)
+		if err != nil && refusal.From(err).NeedsApproval {
+			lacksApproval.Store(true)
+			return nil
+		}
+		return err
 	})
 	if err != nil {
 		return fmt.Errorf("not every node has taken your word, so run the command again: %w", err)
+	}
+	if lacksApproval.Load() {
+		return &Proposed{Subject: r.Subject()}
 	}
 	return o.ToTell.awaitLedger(ctx, patience, waiting)
 }

@@ -41,6 +41,7 @@ type rescue struct {
 	// notBefore is when it may do so.
 	notBefore time.Time
 	taken     *api.Recovery // the word for which it does so, if any
+	proposals recoveryProposals
 
 	drawing sync.Mutex // held while the vacancy is read or drawn
 	failure error      // why this start could not restore, if it was to
@@ -153,8 +154,8 @@ func (r *rescue) Recover(ctx context.Context, operator *x509.Certificate, word a
 	defer r.mu.Unlock()
 	by, _ := identity.Of(operator) // It has been admitted.
 	permit := word.Permit
-	if permit != nil && policy.SetOf(permit.Out()).Bars(by) {
-		return refusal.New(refusal.Forbidden, "the authority has struck off %s", by)
+	if err := checkNotStruckOff(permit, operator); err != nil {
+		return err
 	}
 	word.Permit = nil
 	if reflect.DeepEqual(r.taken, &word) { // An earlier run of the command has told it.
@@ -172,6 +173,17 @@ func (r *rescue) Recover(ctx context.Context, operator *x509.Certificate, word a
 	case !s.IsWaiting && word.FirstRound == 0: // The ledger has come back since the command asked.
 		return refusal.New(refusal.Unavailable, "%s has a ledger that works; see 'sealedsum status'", r.config.Name)
 	}
+	var approver string
+	if r.revocations.TakeTwoOperators() {
+		proposal := recoveryProposal{word: word, by: operator, at: time.Now(), log: s.Log}
+		approver, err = r.proposals.approver(by.Name, proposal, func(first *x509.Certificate) error {
+			return cmp.Or(r.revocations.Check(first), checkNotStruckOff(permit, first))
+		})
+		if err != nil {
+			r.log.Warn("an operator has proposed a recovery", "operator", by.Name, "what", word.Subject())
+			return err
+		}
+	}
 	o := voter.Overriding{
 		Gone: word.Gone, FirstRound: uint64(word.FirstRound), Operator: operator.Raw,
 		DisksAreCurrent: word.DisksAreCurrent, MissedNothing: word.MissedNothing,
@@ -179,13 +191,20 @@ func (r *rescue) Recover(ctx context.Context, operator *x509.Certificate, word a
 	if err := noteOverride(r.kit, r.config.DataDir, o, permit); err != nil {
 		return refusal.New(refusal.BadRequest, "%s cannot note the recovery: %v", r.config.Name, err)
 	}
-	r.log.Warn("told to override", "operator", by.Name, "gone", o.Gone, "first_round", o.FirstRound,
-		"disks_are_current", o.DisksAreCurrent, "missed_nothing", o.MissedNothing)
+	r.log.Warn("told to override", "operator", by.Name, "approver", approver, "gone", o.Gone,
+		"first_round", o.FirstRound, "disks_are_current", o.DisksAreCurrent, "missed_nothing", o.MissedNothing)
 	if s.HasLedger || s.LostWrites { // A node that finds a leader drops the override, so all must have stopped first.
 		r.notBefore = time.Now().Add(timing.Shutdown + timing.ProbeTimeout)
 	}
 	r.taken = &word
 	close(r.told)
+	return nil
+}
+
+func checkNotStruckOff(permit *policy.Warrant, operator *x509.Certificate) error {
+	if by, _ := identity.Of(operator); permit != nil && policy.SetOf(permit.Out()).Bars(by) {
+		return refusal.New(refusal.Forbidden, "the authority has struck off %s", by)
+	}
 	return nil
 }
 

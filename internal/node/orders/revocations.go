@@ -251,6 +251,12 @@ func (r *Revocations) HasNode(name string) bool {
 	return state.Revoked.Has(revocation) || r.heardRevoked().Has(revocation)
 }
 
+// TakeTwoOperators reports whether the right of one operator to act alone is among them.
+func (r *Revocations) TakeTwoOperators() bool {
+	state, _ := r.view.State()
+	return state.Revoked.Has(round.ActingAlone) || r.heardRevoked().Has(round.ActingAlone)
+}
+
 func (r *Revocations) heardRevoked() round.Revocations {
 	revoked := round.Revocations{}
 	for _, h := range r.believed() {

@@ -3,7 +3,10 @@ package api
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"net/http"
+	"slices"
+	"strings"
 
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -99,6 +102,27 @@ type Recovery struct {
 	// Permit must come with a FirstRound.
 	Permit *policy.Warrant `json:"permit,omitempty"`
 }
+
+// Subject says what two operators must agree on.
+func (r Recovery) Subject() string {
+	subject := "recover the ledger"
+	if len(r.Gone) > 0 {
+		subject += " without " + strings.Join(slices.Compact(slices.Sorted(slices.Values(r.Gone))), ", ")
+	}
+	if r.FirstRound != 0 {
+		subject += fmt.Sprintf(", with --first-round %d", r.FirstRound)
+	}
+	if r.DisksAreCurrent {
+		subject += ", with --disks-are-current"
+	}
+	if r.MissedNothing {
+		subject += ", with --missed-nothing"
+	}
+	return subject
+}
+
+// IsSame reports whether two words ask for the same recovery. The first may be nil.
+func (r *Recovery) IsSame(other Recovery) bool { return r != nil && r.Subject() == other.Subject() }
 
 // Standing asks a node how it stands.
 func (c *Conn) Standing(ctx context.Context) (*Standing, error) {
