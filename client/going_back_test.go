@@ -36,6 +36,18 @@ func (w *world) goingBack(do func(), keeping ...string) {
 	})
 }
 
+// goingBackWithoutManifests is goingBack, but the one store that is kept has lost its manifests.
+// So no round that it saw publish can be put back.
+func (w *world) goingBackWithoutManifests(do func(), keeping string) {
+	w.goingBackTo(do, func(node string) {
+		lost := w.diskOf(node)
+		if node == keeping {
+			lost = filepath.Join(lost, "manifests")
+		}
+		must.Do(os.RemoveAll(lost))
+	})
+}
+
 // goingBackTo is goingBack with any change to the disk of each node, while that is stopped.
 func (w *world) goingBackTo(do func(), changeDisk func(node string)) {
 	var ops []ledger.Op
@@ -157,7 +169,7 @@ func TestABankThatOnlyWaitsShowsItsReceiptAfterAnOutage(t *testing.T) {
 // An existing etcd cluster has no override, so abandoning must be enough.
 func TestAnOperatorCanEndAStopForARoundThatHasNotOpened(t *testing.T) {
 	inMemory(t, specOf(3, 6, 0), func(w *world) {
-		w.goingBack(func() { w.play(1, 0, 1, 2); w.play(2, 0, 1, 2) }, nodeName(0))
+		w.goingBackWithoutManifests(func() { w.play(1, 0, 1, 2); w.play(2, 0, 1, 2) }, nodeName(0))
 		for n := round.Number(1); n <= 2; n++ {
 			w.within(wait, "it opens, and is stopped", func(s *rules.State) bool { return s.Newest == n && s.Stopped() != nil })
 			must.Do(operate.Abandon(w.Context(), w.operator, n, "the ledger lost it"))
@@ -169,6 +181,18 @@ func TestAnOperatorCanEndAStopForARoundThatHasNotOpened(t *testing.T) {
 	})
 }
 
+// One operator may abandon an empty round, and a round whose receipts the ledger has lost looks empty.
+func TestARoundWithLostReceiptsIsNotAbandonedAsEmpty(t *testing.T) {
+	inMemory(t, specOf(3, 6, 0), func(w *world) {
+		w.goingBack(func() { w.submit(1, 0); time.Sleep(time.Second) }, nodeName(0))
+		w.within(wait, "the rounds stop", func(s *rules.State) bool { return s.Stopped() != nil })
+		err := operate.AbandonForItsKey(w.Context(), w.operator, 1, true)
+		if err == nil || !strings.Contains(err.Error(), "may have lost receipts") {
+			w.Errorf("the order gives %v", err)
+		}
+	})
+}
+
 func TestOneStoreOfFiveThatIsAheadStopsEveryNode(t *testing.T) {
 	for name, do := range map[string]func(*world){
 		"a published round": func(w *world) { w.play(1, 0, 1, 2) },
@@ -176,7 +200,7 @@ func TestOneStoreOfFiveThatIsAheadStopsEveryNode(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			inMemory(t, specOf(5, 6, 0), func(w *world) {
-				w.goingBack(func() { do(w) }, nodeName(4))
+				w.goingBackWithoutManifests(func() { do(w) }, nodeName(4))
 				w.expectStop()
 			})
 		})

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -16,7 +17,6 @@ import (
 	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
-	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
@@ -133,7 +133,7 @@ func TestARoundThatWasFetchedIsNotCalledAbandonedAfterItsLoss(t *testing.T) {
 				w.goingBack(func() { w.play(1, 0, 1, 2); w.play(2, 0, 1, 2); time.Sleep(time.Second) }, keeping...)
 				w.within(wait, "the rounds stop", func(s *rules.State) bool { return s.Stopped() != nil })
 				err := operate.Abandon(w.Context(), w.operator, 1, "the ledger lost it")
-				if err == nil || !strings.Contains(err.Error(), "has its rounds back up to 2") {
+				if err == nil || !strings.Contains(err.Error(), "has its rounds up to 2") {
 					w.Fatalf("promise 4: the order to abandon a round that one bank has fetched gives %v", err)
 				}
 				time.Sleep(time.Minute)
@@ -148,31 +148,45 @@ func TestARoundThatWasFetchedIsNotCalledAbandonedAfterItsLoss(t *testing.T) {
 	}
 }
 
-// The same, but the order goes to the forger, which files it without asking the other nodes.
+// The same, but the forger gives the tip without asking the other nodes, and files any order that the operator signs.
 func TestARoundThatWasFetchedIsNotCalledAbandonedIfTheForgerFilesTheOrder(t *testing.T) {
-	if knownbug.Stands(t, "bug 437", "a round that one bank has fetched is called abandoned") {
-		return
+	for name, keeping := range map[string][]string{
+		"all nodes saw it publish": {nodeName(0), nodeName(1), nodeName(2)},
+		"one node saw it publish":  {nodeName(2)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inMemory(t, specOf(3, 6, 0), func(w *world) {
+				w.goingBack(func() { w.play(1, 0, 1, 2); time.Sleep(time.Second) }, keeping...)
+				w.within(wait, "the rounds stop", func(s *rules.State) bool { return s.Stopped() != nil })
+				tip := must.Get(json.Marshal(w.state().Tip()))
+				w.intercept(func(e *exchange) {
+					switch {
+					case e.URL.Path == "/v1/orders/tip" && e.URL.Hostname() == nodeName(0):
+						e.reply(tip)
+					case e.URL.Path == "/v1/orders" && e.Method == http.MethodPost:
+						w.Error("promise 4: the forger can get a signed order to abandon a round that one bank has fetched")
+						fallthrough
+					default:
+						e.deliver()
+					}
+				})
+				if operate.Abandon(w.Context(), w.operator, 1, "the ledger lost it") == nil {
+					w.Fatal("promise 4: a round that one bank has fetched is abandoned")
+				}
+				w.within(wait, "round 2 opens", func(s *rules.State) bool { return s.Newest == 2 })
+				w.submit(2, 3, 4, 5)
+				time.Sleep(time.Minute)
+				for i := range 3 {
+					w.stop(nodeName(i))
+					w.start(nodeName(i))
+				}
+				time.Sleep(time.Minute)
+				if err := w.fetch(3, 1); err != nil {
+					w.Errorf("promise 4: another bank cannot fetch the round: %v", err)
+				}
+			})
+		})
 	}
-	inMemory(t, specOf(3, 6, 0), func(w *world) {
-		w.goingBack(func() { w.play(1, 0, 1, 2); time.Sleep(time.Second) }, nodeName(0), nodeName(1), nodeName(2))
-		w.within(wait, "the rounds stop", func(s *rules.State) bool { return s.Stopped() != nil })
-		abandon := must.Get(w.state().Tip().Sign(w.operator.Credentials(), time.Now(),
-			policy.Instruction{Abandon: &policy.Abandonment{Round: 1, Reason: "the ledger lost it"}}))
-		must.Get(w.ledger.Update(w.Context(), func(s *rules.State) (*rules.Change, error) {
-			return s.CarryOut(abandon, time.Now(), rules.Handover{})
-		}))
-		w.within(wait, "round 2 opens", func(s *rules.State) bool { return s.Newest == 2 })
-		w.submit(2, 3, 4, 5)
-		time.Sleep(time.Minute)
-		for i := range 3 {
-			w.stop(nodeName(i))
-			w.start(nodeName(i))
-		}
-		time.Sleep(time.Minute)
-		if errors.Is(w.fetch(3, 1), client.ErrAbandoned) {
-			w.Error("promise 4: a round that one bank has fetched is called abandoned")
-		}
-	})
 }
 
 func TestOneNodeCannotPassOffAnOlderRoundAsTheLatest(t *testing.T) {

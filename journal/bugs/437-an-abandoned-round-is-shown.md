@@ -1,6 +1,6 @@
 # Bug 437: One node shows an abandoned round as published
 
-Status: partly fixed.
+Status: fixed, unless every honest node that saw the round publish is out of reach, which is [a limit](../limits.md#c-a-compromised-node-with-the-other-witnesses-out-of-reach).
 
 **Who found it.** The second attack, by a model, which left it as a limit. It is K7 in the list of known bugs.
 
@@ -25,8 +25,16 @@ and writes those rounds' records again from their vouched manifests (`httpapi/re
 If no manifest can be had, the order is still refused, and the way on is a recovery or a restore. It costs such an order one survey of the nodes.
 The nodes could do this by themselves at their start. That was not chosen, because a ledger that has gone back may have lost more than rounds, and an operator should see that.
 
-**What is left.** The check is made by the node that gets the order, so a liar that gets it first can file it (`TestARoundThatWasFetchedIsNotCalledAbandonedIfTheForgerFilesTheOrder`, which is expected to fail). And one node's word is not enough, or a liar could keep any round from being abandoned.
-We had first thought that such a node could sign later rounds, and still never call that one abandoned. We tried it, as one more condition in `hearGivenUp`. The test then passed, and so did the others in `client` in which the ledger goes back.
+**A fourth fix.** That check was made by the node that got the order, so a liar that got it first could file it. And it took two nodes' word, though a bank needs only one honest node beside the liar.
+
+- The check now comes before the operator signs. An order that gives up a round is signed only for a tip that two nodes give, each after its survey. So the liar never gets a signature. The check in the order's own path is deleted.
+- One node's word is enough to put a round back, since that needs a manifest which two have signed. Only where no manifest can be had does it still take two to refuse, or a liar could keep any round from being abandoned.
+- An order is dated before its tip is asked for. A liar that holds its answer back while the round publishes then has an order from before the publication, which the second fix covers. This point is by reading.
+
+`TestARoundThatWasFetchedIsNotCalledAbandonedIfTheForgerFilesTheOrder` was expected to fail, and now passes, also when only one node saw the round publish. Our first version still signed an order after one node had put the round back, since the others then agreed on the new tip. So they now refuse a round that has published.
+Every abandonment and revert now costs a survey at two nodes, which waits up to 2 s for a silent one.
+
+**What was not kept.** One node could also hold out alone. We had first thought that such a node could sign later rounds, and still never call that one abandoned. We tried it, as one more condition in `hearGivenUp`. The test then passed, and so did the others in `client` in which the ledger goes back.
 It was not kept. The node forgets it at its next restart, which the forger can cause. Kept on the disk, it would make the round `unavailable` for good after every true loss, and a bank that waits for that round would never go on. Both are by reading.
 What a node has told readers is kept only in memory, so one that crashes before it has noted the publication counts as out of reach.
 

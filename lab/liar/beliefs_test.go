@@ -41,7 +41,7 @@ func (f *forger) keepOrders(node int, meanwhile func()) *orderKeeper {
 	mux.HandleFunc("GET "+api.PingPath, func(w http.ResponseWriter, _ *http.Request) {
 		w.WriteHeader(http.StatusNoContent)
 	})
-	mux.HandleFunc("GET /v1/orders/tip", func(w http.ResponseWriter, _ *http.Request) {
+	mux.HandleFunc("/v1/orders/tip", func(w http.ResponseWriter, _ *http.Request) {
 		json.NewEncoder(w).Encode(f.state().Tip())
 	})
 	mux.HandleFunc("POST /v1/orders", func(w http.ResponseWriter, r *http.Request) {

@@ -273,7 +273,7 @@ func (i *impostor) routes() http.Handler {
 		}
 		return files
 	})
-	handle("GET /v1/orders/tip", func(*http.Request, *record.Manifest) any { return policy.Tip{} })
+	handle("/v1/orders/tip", func(*http.Request, *record.Manifest) any { return policy.Tip{} })
 	handle("POST /v1/orders", func(*http.Request, *record.Manifest) any { return api.Outcome{} })
 	handle("GET /v1/notices", func(*http.Request, *record.Manifest) any { return i.notices })
 	handle("POST /v1/complaints", func(r *http.Request, _ *record.Manifest) any {

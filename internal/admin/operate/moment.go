@@ -21,10 +21,16 @@ func isDated(what policy.Instruction) bool {
 
 // tipFor returns the tip at which to sign an order that conn is to carry out.
 func tipFor(ctx context.Context, c *remote.Cluster, conn *api.Conn, what policy.Instruction) (*policy.Tip, error) {
-	if isDated(what) {
+	switch {
+	case what.Abandon != nil: // One node could hide that the round has published, and then file the order itself.
+		return c.AgreedTip(ctx, func(conn *api.Conn, ctx context.Context) (*policy.Tip, error) {
+			return conn.TipToAbandon(ctx, what.Abandon.Round)
+		})
+	case what.Revert != 0:
+		return c.AgreedTip(ctx, (*api.Conn).TipToRevert)
+	case isDated(what):
 		return c.AgreedTip(ctx, (*api.Conn).CheckedTip)
-	}
-	if what.Revoke != nil {
+	case what.Revoke != nil:
 		return conn.ProvenTip(ctx)
 	}
 	return conn.Tip(ctx)

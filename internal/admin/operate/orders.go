@@ -32,8 +32,8 @@ func Order(ctx context.Context, c *remote.Cluster, what policy.Instruction) (*ap
 	if err != nil {
 		return nil, err
 	}
-	// These name their round, so they can take effect only once, however often they are signed.
-	if what.Open != 0 || what.Abandon != nil {
+	// An opening names its round, so it can take effect only once, however often it is signed.
+	if what.Open != 0 {
 		return giveToWitnesses(ctx, c, &what, func(conn *api.Conn) (*api.Outcome, error) {
 			return conn.Order(ctx, c.Credentials(), what)
 		})
@@ -50,15 +50,18 @@ func giveOnce(
 	return giveToWitnesses(ctx, c, what, func(conn *api.Conn) (*api.Outcome, error) {
 		if signed != nil {
 			outcome, err := conn.Give(ctx, signed)
-			if !refusal.Is(err, refusal.Unavailable) || !hasLapsed(ctx, c, conn, signed) {
+			// An abandonment names its round, so a second can undo nothing.
+			if !refusal.Is(err, refusal.Unavailable) || what.Abandon == nil && !hasLapsed(ctx, c, conn, signed) {
 				return outcome, err
 			}
 		}
+		// A node may hold its answer back while a round publishes. The order must then be dated before that.
+		now := time.Now()
 		tip, err := place(conn)
 		if err != nil {
 			return nil, err
 		}
-		next, err := tip.Sign(c.Credentials(), time.Now(), *what)
+		next, err := tip.Sign(c.Credentials(), now, *what)
 		if err != nil {
 			return nil, err
 		}

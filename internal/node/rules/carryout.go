@@ -97,7 +97,11 @@ func (s *State) abandon(n round.Number, ifEmpty bool) (*Change, error) {
 	if n != s.Newest || s.Current() == nil && !s.LacksNewestRound() {
 		return nil, policy.CannotAbandon(n)
 	}
-	if r := s.Current(); ifEmpty && r != nil && s.ReceiptCount(r) > 0 {
+	if ifEmpty && (s.Current() == nil || s.Stopped() != nil) { // One operator is enough only if nothing is lost.
+		return nil, refusal.New(refusal.BadRequest, "the ledger may have lost receipts of round %d, so it was not "+
+			"abandoned; see 'sealedsum status'", n)
+	}
+	if ifEmpty && s.ReceiptCount(s.Current()) > 0 {
 		return nil, refusal.New(refusal.BadRequest, "round %d has a receipt by now, so it was not abandoned", n)
 	}
 	c := s.edit()

@@ -62,6 +62,17 @@ func (c *Conn) CheckedTip(ctx context.Context) (*policy.Tip, error) {
 	return callFor[policy.Tip](ctx, c, http.MethodGet, "/v1/orders/tip?checked=1", nil)
 }
 
+// TipToAbandon is Tip, but the node first puts back the rounds whose publication the ledger has lost. It refuses if
+// round n has published.
+func (c *Conn) TipToAbandon(ctx context.Context, n round.Number) (*policy.Tip, error) {
+	return callFor[policy.Tip](ctx, c, http.MethodPost, fmt.Sprintf("/v1/orders/tip?abandon=%d", n), nil)
+}
+
+// TipToRevert is CheckedTip, but the node first puts those rounds back too.
+func (c *Conn) TipToRevert(ctx context.Context) (*policy.Tip, error) {
+	return callFor[policy.Tip](ctx, c, http.MethodPost, "/v1/orders/tip?checked=1", nil)
+}
+
 // ProvenTip is Tip, but leaves out the rounds for which CheckedTip would refuse a ledger.
 func (c *Conn) ProvenTip(ctx context.Context) (*policy.Tip, error) {
 	return callFor[policy.Tip](ctx, c, http.MethodGet, "/v1/orders/tip?proven=1", nil)
