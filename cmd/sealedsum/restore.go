@@ -379,6 +379,9 @@ func (r *restoration) bringUpToDate(
 	}
 	r.publishLetters(ctx, c, confirmed.Permit)
 	done := repeater{first: c, warrant: confirmed.Warrant, key: confirmed.Key}.repeat(ctx, r.lost)
+	if err := done.awaitOthersProposals(ctx, c, confirmed.Confirmation); err != nil {
+		return done, err
+	}
 	if done.Awaited != nil {
 		return done, fmt.Errorf("you must %s", strings.Join(done.Awaited, "; and "))
 	}

@@ -53,6 +53,30 @@ func (r *repetition) leave(o lostOrder, why any, isAwaited bool) string {
 	return what
 }
 
+// awaitOthersProposals is for lost orders that only another operator's kit has seen. Its restore has proposed them again,
+// and would wait for this operator for ever, while this one waited for it to approve the resume.
+func (r *repetition) awaitOthersProposals(ctx context.Context, first *remote.Cluster, of *policy.Confirmation) error {
+	if !first.Revoked().Has(round.ActingAlone) {
+		return nil
+	}
+	resume := policy.Instruction{Resume: true, Confirmation: of}.Subject()
+	return inEveryModel(ctx, first, func(c *remote.Cluster) error {
+		ledger, err := operate.Snapshot(ctx, c)
+		if err != nil || ledger.Head.Newest >= of.FirstRound {
+			return err
+		}
+		for _, p := range ledger.Standing {
+			isSince := p.Order.Peek().At.Newest+1 == of.FirstRound
+			if isSince && p.Subject != resume && p.Operator.Name != c.Credentials().Self().Name {
+				what := fmt.Sprintf("%s (%s has proposed that, and your kit has not seen the order: give it if you agree)",
+					(&operate.Proposed{Model: c.Model(), Subject: p.Subject}).What(), p.Operator.Name)
+				r.ByHand, r.Awaited = append(r.ByHand, what), append(r.Awaited, what)
+			}
+		}
+		return nil
+	})
+}
+
 // repeater gives lost orders again, in a restored cluster whose banks have one key.
 type repeater struct {
 	first   *remote.Cluster

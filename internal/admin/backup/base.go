@@ -16,6 +16,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/durable"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/snapshot"
 )
@@ -32,7 +33,7 @@ func (f folder) Put(name string, data []byte) error {
 
 // copiedBases are the snapshots that a backup has copied.
 type copiedBases struct {
-	// newest leads to the model, and former to the pinned rounds.
+	// newest leads to the model, and former to the earlier rounds, so that a revert can follow a restore.
 	newest *snapshot.Pin
 	former []*snapshot.Pin
 	// silent counts the nodes that did not say which they have.
@@ -65,12 +66,14 @@ func (s Source) ledgerAndBases(ctx context.Context, f folder) (ledger *policy.Sn
 		return nil, b, err
 	}
 	for _, k := range kept {
-		if k == newest || !policy.PinsNeed(ledger.Pins, k.Pin.Tag()) {
+		// One node could offer many, and be slow to give them. Nor may any that no pin needs cost the backup.
+		isPinned := policy.PinsNeed(ledger.Pins, k.Pin.Tag())
+		if k == newest || !isPinned && (k.Nodes() < round.VouchersNeeded || ledger.Round(max(k.Pin.Round, 1)) == nil) {
 			continue
 		}
 		if err := s.copyBase(ctx, f, k); err == nil {
 			b.former = append(b.former, k.Pin)
-		} else if !errors.Is(err, remote.ErrBaseGone) {
+		} else if !errors.Is(err, remote.ErrBaseGone) && (isPinned || !refusal.Is(err, refusal.Unavailable)) {
 			return nil, b, err
 		}
 	}

@@ -56,7 +56,7 @@ type Index struct {
 	Models map[string]round.Hash `json:"models,omitempty"`
 	// Base is the snapshot in the folder "base", in a backup of a model of differences.
 	Base *snapshot.Pin `json:"base,omitempty"`
-	// FormerBases are the older ones there, which pinned rounds need.
+	// FormerBases are the older ones there, which lead to pinned rounds or to others that a revert may name.
 	FormerBases []*snapshot.Pin `json:"former_bases,omitempty"`
 	// Orders is the chain of operators' orders, which says which nodes were revoked.
 	Orders []*policy.SignedOrder `json:"orders,omitempty"`

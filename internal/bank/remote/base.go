@@ -30,6 +30,9 @@ type KeptBase struct {
 	copies []*api.HeldBase
 }
 
+// Nodes counts those nodes.
+func (b *KeptBase) Nodes() int { return len(b.nodes) }
+
 // KeptBases returns the snapshots at the nodes that answer, the newest first. It asks them all, so none can hide one.
 // It also counts the nodes of which that is not known.
 func (c *Cluster) KeptBases(ctx context.Context) (bases []*KeptBase, silent int, err error) {
