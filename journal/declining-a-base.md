@@ -48,7 +48,7 @@ The bank then takes three steps. It puts back its last head of a round that is n
 ## What was run
 
 The tester's run, with five banks and loops that never stopped: all four honest banks declined round 6, the status counted them, and after the revert all five reached 0.853 to 0.856 in round 9.
-`test_bad_rounds.py` has both a declined and an adopted round for `SharedBase`, the Trainer, Flower's mod and FLARE's filters. The last two run in the test's process, and not under their servers.
+`test_bad_rounds.py` has both a declined and an adopted round for `SharedBase`, the Trainer, Flower's mod and FLARE's filters. The last two run in the test's process, and under their servers only in [the poisoned run](revert.md#the-poisoned-run).
 It also ends the program before and after each write of a revert.
 
 ## What is left

@@ -58,8 +58,27 @@ So the note is part of the entry, as the weight is: nodes check the bank's signa
 `client/revert_test.go` plays each case with whole weights and with differences, with and without key holders, and kills a node before or after each of the operator's first nine calls.
 `a-revert-outlasts-a-restore.txtar` and `a-restore-with-two-operators.txtar` go through a backup and a restore.
 
+## The poisoned run
+
+`benchmarks/poisoned/run.py` plays the trial on real processes: three nodes, two operators, four honest banks whose programs never stop, and a fifth that sends -8. It uses a real SuperLink with SuperNodes for Flower, and the simulator for FLARE.
+It notes each bank's ROC area, on rows that no bank trains on, before the poison, straight after the revert and two rounds later.
+
+- With `kill-nodes`, a node is killed before the proposal, before the approval, after it, and before the next round closes. Each operator's command is also killed, ever later, until it ends by itself.
+- With `kill-banks`, every bank's program is killed and started again at those four points.
+- With `restore`, the backup is made between the poison and the revert, and every node loses its disk after the revert.
+
+RESULTS
+
+The first runs found two faults, both in a restore.
+
+- **With two operators, the restore never ended.** The one who had proposed the revert had not seen it take effect. So its restore proposed the resume, while the other's proposed the revert, and each waited for the other. A restore now stops at another operator's proposal, and says which order to give.
+  To approve it unseen would let one operator slip any order into a restore.
+- **With differences, the revert could not be repeated.** The backup had only the newest snapshot, which was of the poisoned model. It now has every snapshot that two nodes keep and whose rounds are retained. That costs up to two more snapshots in a backup.
+
+`a-revert-that-only-one-kit-has-seen.txtar` has both. Straight after a restore the area was 0.78 to 0.80, since banks train on from an update whose round was lost. The script therefore judges a restore two rounds later.
+
 ## What is open
 
-- A replaced snapshot that no pin names is not scrubbed, copied to new keepers or backed up. The status says nothing if every copy of a pinned one is lost, though `backup` warns of it.
+- A replaced snapshot that no pin names is not scrubbed or copied to new keepers. The status says nothing if every copy of a pinned one is lost, though `backup` warns of it.
 - There is no revert to the initial weights. Round 0 is no result that a bank can fetch.
 - The campaigns give no revert, and in the simulations only a lying operator does, now and then. So it has met few of their random faults.

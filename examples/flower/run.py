@@ -54,12 +54,12 @@ class Deployment(ExitStack):
                 kit.name, "flower-supernode", *flags, f'--node-config=bank={bank} sealedsum-kit="{kit}"'
             )
 
-    def run_app(self, port: int) -> None:
+    def run_app(self, port: int, app: Path = Path(__file__).parent) -> None:
         (self.home / "cli").mkdir()
         connection = f'[superlink.example]\naddress = "{HOST}:{port}"\ninsecure = true\n'
         (self.home / "cli/config.toml").write_text(connection)
         settings = f"--run-config=banks={BANKS} rounds={ROUNDS}"
-        command = ["flwr", "run", str(Path(__file__).parent), "example", settings, "--stream"]
+        command = ["flwr", "run", str(app), "example", settings, "--stream"]
         subprocess.run(command, env=self._environment("cli"), check=True)
         # `flwr run` exits 0 once the run has been started, whatever becomes of it.
         while not (status := self._status()).startswith("finished"):

@@ -1,0 +1,1 @@
+"""The honest banks' programs, one for each way to train."""
