@@ -32,7 +32,7 @@ Entries are not updated when later work changes a figure or [a word](places.md#o
 | [revert](revert.md) | how a bad round is undone, pinned rounds, declines and notes |
 | [two-operators](two-operators.md) | which orders take two, and how the second signature travels |
 | [fault-model](fault-model.md) | which faults the promises cover, and why five nodes are the default |
-| [limits](limits.md) | the four kinds of loss that no code removes, each with its argument |
+| [limits](limits.md) | the six kinds of loss that no code removes, each with its argument |
 | [safe-sums](safe-sums.md) | statistics that are for the rows given, and have every bank |
 | [loss-reduction](loss-reduction.md) | how the privacy budget tells a mean from a sum |
 | [exactly-once](exactly-once.md) | why the sum is only a cache |

@@ -21,11 +21,11 @@ A row is fixed, with its test, or no bug, with the reason, or open. An open one 
 | K3 | Every copy of a sum is lost after its pieces were deleted | Fixed for deleted reports ([504](bugs/504-deleted-reports-lose-a-sum.md)): `TestSumsOutliveTheirDeletedReportsAndARestart`. Three corrupt disks are no bug, since no copy is left |
 | K4 | A piece is corrupted on both disks before its receipt | Fixed by [the wait for three disks](three-disks.md): the third gets the piece only from a sound copy, and until then the bank has no receipt and sends it again (`TestABankThatWaitsSendsLostPiecesAgain`). While only two nodes work, it is 285d |
 | K97 | Every copy of the snapshot is lost, and no bank has its state | No bug: nothing is left to make it from, unless a backup has it |
-| K5 | Four of ten key holders lose their disks, or one gives a false sum | Partly fixed ([526](bugs/526-a-false-sum-loses-a-round.md)): `TestARoundWithAFalseSumCanBeFetchedOnceAnotherHolderReturns`. Four lost disks are no bug, since six shares must reveal nothing. Holders now keep such a round's shares for 12 rounds: `TestARoundWithAFalseSumCanBeFetchedThoughALaterOneHasPublished` |
+| K5 | Four of ten key holders lose their disks, or one gives a false sum | Partly fixed ([526](bugs/526-a-false-sum-loses-a-round.md)): `TestARoundWithAFalseSumCanBeFetchedOnceAnotherHolderReturns`. Four lost disks are no bug, since six shares must reveal nothing. Holders now keep such a round's shares while it is retained: `TestARoundWithAFalseSumCanBeMendedForAsLongAsItIsRetained` |
 | [224](bugs/224-two-processes-on-one-data-folder.md) | Two processes share a data folder whose locks do not work | Fixed: `TestVotersConfirmNothingOnceOtherProcessesHaveOpenedTheirFolders`, `TestADataFolderIsRefusedWhileItsSignIsTouched` |
 | [143](bugs/143-older-program-overwrites-the-head.md) | A private head is overwritten by a second machine, or by a worse one | Fixed: `test_where_each_machine_has_its_own_locks_a_paused_program_overwrites_no_head`. Saving a head that training made worse is no bug |
 | K6 | A migration from 3bbdef7 gives up the open round | Partly fixed: it refuses unless told to (`TestAMigrationGivesUpNoReceiptUnasked`), and loses no later order ([478](bugs/478-a-migration-drops-orders.md)). Open for the receipts, whose signatures name hashes that change, and for some added models: no time. Expected to fail: `TestAMigrationKeepsTheReceiptsOfTheOpenRound`, `TestAMigrationKeepsEveryAddedModel`. It has since become [a limit](limits.md#the-migration) |
-| K7 | One node shows an abandoned round as published | Partly fixed ([437](bugs/437-an-abandoned-round-is-shown.md)): `TestARoundThatWasFetchedIsNotCalledAbandonedAfterTheNext`. Open if the operator abandons the round after a forged loss. A fix was tried, and would keep banks waiting for good after a true one. Expected to fail: `TestARoundThatWasFetchedIsNotCalledAbandonedAfterItsLoss` |
+| K7 | One node shows an abandoned round as published | Fixed ([437](bugs/437-an-abandoned-round-is-shown.md)): `TestARoundThatWasFetchedIsNotCalledAbandonedIfTheForgerFilesTheOrder`. It is a limit if every honest node that saw the round publish is out of reach |
 | K8 | One node names an old round as the latest | Fixed ([438](bugs/438-an-old-round-as-the-latest.md)): `TestOneNodeCannotPassOffAnOlderRoundAsTheLatest`, `TestOneNodeCannotSetBackTheLatestRoundInABanksStatus` |
 | [237](bugs/237-stale-without-after.md) | An update that names no base may be stale | Fixed: `named-base.txtar` |
 | [248](bugs/248-unrelated-initial-models.md) | Unrelated initial models are averaged | Fixed for a pinned start and for a network: `TestAPinnedStartMustBeShown`, `TestAnotherStartThanTheFoundersIsRefusedUnlessAllBanksNameIt`. Open for values that could be measurements ([why](stated-model.md#the-start)). Expected to fail: `test_unrelated_models_are_refused_though_no_bank_names_its_start` |

@@ -1,8 +1,8 @@
-# Four limits that no code removes
+# Six limits that no code removes
 
 The known issues listed a dozen losses of the cluster side by side, whether or not they could be fixed. For each we asked whether a fix was left to try.
 Where one was, it was built: [four voters](four-voters.md), [the third log's disk and the voter in the middle](third-log.md#applied-is-not-logged), and [bug 230](bugs/230-new-orders-on-an-old-chain.md).
-The rest come down to four arguments, and each is now [one limit in the guarantees](../docs/guarantees.md#what-no-code-can-prevent). They are not fixed. Their tests stay, and those that show a loss are still expected to fail.
+The rest come down to six arguments, and each is now [one limit in the guarantees](../docs/guarantees.md#what-no-code-can-prevent). They are not fixed. Their tests stay, and those that show a loss are still expected to fail.
 
 The first three have one form. There are two runs, in which the node that must decide has the same disk and gets the same messages. A promise says that the first must go on, so the second goes on too.
 A model wrote these arguments, from the code and the bugs' files. [An earlier search of every run of one round](fault-model.md) found B and C too.
@@ -47,6 +47,8 @@ such orders are put back only before `round resume`, no receipt is given until t
 Three nodes confirm a receipt, and one of them may be compromised. In one run the two honest ones are dead, and there was no receipt. In another they are cut off, and have it. The compromised node tells the others the same in both.
 The first run is a lost site, and must go on. So the second publishes without the receipt ([13](bugs/13-invented-or-deleted-receipt.md)), or confirms one after the close ([14](bugs/14-receipt-after-the-close.md)). On three nodes two confirm, so one out of reach is enough.
 
+The rest of [437](bugs/437-an-abandoned-round-is-shown.md) is the same case. A publication is in the logs of two honest voters of five, or one of three. If those are out of reach, or crashed before they noted it, the operator sees a round that never published, and must be able to abandon it.
+
 A fourth witness would move the limit to three out of reach, but five nodes that have lost a site do not have four. Meters against floods were built, and failed.
 The tests are `TestNoRoundPublishesWithoutAReceiptWhoseWitnessIsOutOfReach` and `TestNoLateReceiptIsConfirmedWhileTheVoucherIsOutOfReach`.
 
@@ -61,6 +63,22 @@ Nothing is left to read. Each case takes three faults at the three nodes that ho
 | [289](bugs/289-snapshots-with-too-few-copies.md) | Three lost copies of a snapshot, while no bank has its state | None, since there is nothing to do |
 
 A fourth copy was proposed for 15. It would ask for one more fault, and not end the case. Five nodes must publish with two away, and the compromised node can mark two down, so it could choose the round that has only three.
+
+## E. A restore knows only what it is given
+
+Every node has lost its disk, so this is outside the fault model. What is left is the backup, the authority and the operators' kits.
+
+| case | the two runs | what was left to try | test |
+| --- | --- | --- | --- |
+| [220](bugs/220-a-drained-name-comes-back.md): only banks know of a drain, and a round publishes before any of them calls | To the restore, it is a run with no drain. To the bank, it is one in which that node was stolen, and has forged the round with one other | A third replica could sign late, but in the test it is dead, and two must be enough. To forbid every old name in a restore would end the case, and with it the restore onto the nodes' own kits, which is the usual one | `TestEveryBankTakesTheRoundsOfARestoredCluster` |
+| [225](bugs/225-a-newer-backup-after-a-resume.md): a backup is restored that has rounds which an earlier restore gave up | There are two histories, and no backup has both | It is now always refused, until the operator gives `--despite-lost-rounds`. To refuse even then could leave the only backup useless | `a-backup-with-rounds-that-were-given-up`, `TestAPlanThatNamesNoLatestRoundMayHaveGivenUpAny` |
+
+## F. Six key holders must reveal nothing
+
+Any way to read a round with six honest holders would be open to the six whom the threshold is meant to stop. So four lost disks end a round, and a holder that forgets counts as compromised, of which the model allows three.
+With one liar and three away, only one of those three can mend the round ([526](bugs/526-a-false-sum-loses-a-round.md)). To wait for all ten before each publication would let one dead holder stop the rounds.
+What is left is a bound, and not an argument of this kind: the others cannot keep shares without end. They keep them for the retention, up to the 256 rounds for which they keep pledges, and a full disk gives the open round priority.
+The tests are `TestARoundWithAFalseSumCanBeMendedForAsLongAsItIsRetained` and `TestSharesStayForTheLongestRetentionThatANodeNames`.
 
 ## The migration
 

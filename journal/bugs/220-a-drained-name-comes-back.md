@@ -1,6 +1,6 @@
 # Bug 220: A restore brings back a name that was drained after the backup
 
-Status: fixed from the moment that a bank which knows of the drain calls the cluster. A round before that is a limit.
+Status: fixed from the moment that a bank which knows of the drain calls the cluster. A round before that is [a limit](../limits.md#e-a-restore-knows-only-what-it-is-given).
 
 ## How it showed
 

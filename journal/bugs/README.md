@@ -445,7 +445,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [435](435-a-crowd-outlasts-retry-for.md) | Calls outlast `--retry-for` while the nodes wait for their ledger | fixed |
 | [436](436-the-status-waits-for-a-revoked-bank.md) | The status waits for a revoked bank | fixed |
 | [497](497-a-node-that-cannot-call-out.md) | A node that cannot call out is marked up again after every round | fixed |
-| [437](437-an-abandoned-round-is-shown.md) | One node shows an abandoned round as published | partly fixed |
+| [437](437-an-abandoned-round-is-shown.md) | One node shows an abandoned round as published | fixed |
 | [438](438-an-old-round-as-the-latest.md) | One node names an old round as the latest | fixed |
 | [439](439-an-order-is-put-off.md) | One node puts an order off | fixed |
 | [440](440-a-revocation-skips-a-model.md) | One node makes `revoke --bank` skip an added model | fixed |

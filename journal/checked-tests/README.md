@@ -98,3 +98,4 @@ A test that was wrong may be replaced only by one as strict, and somebody else m
 - [Changed tests: a crowd's calls to the ledger](a-crowds-calls.md)
 - [Changed tests: the memory for acks](memory-for-acks.md)
 - [Changed tests: new authorities by letter](authorities-by-letter.md)
+- [Changed tests: lost publications and late sums](lost-publications.md)
