@@ -67,7 +67,16 @@ It notes each bank's ROC area, on rows that no bank trains on, before the poison
 - With `kill-banks`, every bank's program is killed and started again at those four points.
 - With `restore`, the backup is made between the poison and the revert, and every node loses its disk after the revert.
 
-RESULTS
+Each row is one run. The area was 0.827 to 0.831 before the poison, and 0.50 at banks that adopted it.
+
+| loop | model | the banks | faults | area at every honest bank, two rounds after each revert |
+| --- | --- | --- | --- | --- |
+| PyTorch | whole weights | decline | none, `kill-nodes` | 0.827 to 0.828 |
+| PyTorch | differences | adopt | `kill-nodes`, `kill-banks` | 0.827 to 0.829 |
+| the Trainer | whole weights | adopt | none, `kill-nodes` | 0.828 to 0.830 |
+| the Trainer | differences | decline | `kill-nodes`, `restore` | 0.828, and 0.819 |
+| Flower | whole weights | decline | `kill-nodes`, `restore` | 0.826 to 0.829 |
+| FLARE | whole weights | decline | `kill-nodes`, `restore` | 0.825 to 0.829 |
 
 The first runs found two faults, both in a restore.
 
