@@ -11,15 +11,17 @@ import (
 // This file says what of an update would be left if this were the only disk.
 
 // FileOfUpdates names a piece or a sum, if this disk has one shard of the updates with some indexes among their
-// group's receipts. Otherwise it is zero. A sum with a pending entry shows no saved one, since a strike could void it.
+// group's receipts. Otherwise it is zero. A strike could void a sum with a pending entry, so that counts only for
+// an entry that waits for a mark, which will save the whole sum.
 func (s *Store) FileOfUpdates(state *rules.State, id round.GroupShard, indexes ...int) (f File) {
 	receipts, _ := state.ReceiptsOf(id.GroupID)
-	most := len(receipts)
-	if saved := state.Saved(id.GroupID); slices.Min(indexes) < saved {
-		most = saved
-	}
-	sum := s.agreedSum(state, id, most)
+	saved := state.Saved(id.GroupID)
+	newest, newestSaved := s.agreedSum(state, id, len(receipts)), s.agreedSum(state, id, saved)
 	for _, index := range indexes {
+		sum := newestSaved
+		if index >= saved && index < len(receipts) && receipts[index].NeedsMark {
+			sum = newest
+		}
 		switch {
 		case index < len(receipts) && s.Holds(pieceFile(id, receipts[index])):
 			f = pieceFile(id, receipts[index])
