@@ -59,7 +59,7 @@ func (v *verdict) mostFind(is func(api.Finding) bool, node round.Node) bool {
 		}
 	}
 	return 2*agree > size ||
-		v.isExternal && agree > 0 && agree == answers && (2*agree == size || v.mayDoWithoutMost && agree >= round.Replicas)
+		v.isExternal && agree > 0 && agree == answers && (2*agree == size || v.mayDoWithoutMost && agree > 1)
 }
 
 // accusers counts the working nodes that have found another away. It is 0 unless this node has heard most jurors.

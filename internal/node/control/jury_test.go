@@ -46,6 +46,23 @@ func TestWithAnExternalLedgerThreeNodesOutliveFour(t *testing.T) {
 	}
 }
 
+// No round can go on then, but only the marks let the status say why.
+func TestWithAnExternalLedgerTwoNodesMarkFiveThatHaveGoneAndOneMarksNone(t *testing.T) {
+	for gone, want := range map[string]int{"cdefg": 5, "bcdefg": 0} {
+		withCluster(t, 7, nil, func(x *cluster) {
+			a := x.start("a")
+			a.Voters = func() []string { return nil }
+			for _, name := range gone {
+				x.silence(round.NodeName(name))
+			}
+			a.RunLoops(a.trackNodes)
+			if pass(2*replaceAfter + never); countDown(x.State()) != want {
+				t.Errorf("%d nodes are marked down, and not %d", countDown(x.State()), want)
+			}
+		})
+	}
+}
+
 func TestNodesThatAreMarkedDownOutliveTheRest(t *testing.T) {
 	if knownbug.Stands(t, "bug 487", "the survivors stay down") {
 		return

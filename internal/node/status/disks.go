@@ -83,28 +83,13 @@ func thirdDisks(state *rules.State, nodes []api.NodeStatus) (warnings []string) 
 }
 
 // noThirdDisk says so if the round under way waits for a third disk, which no node can give it.
-func noThirdDisk(state *rules.State, nodes []api.NodeStatus) string {
+func noThirdDisk(state *rules.State) string {
 	r := state.Current()
-	waits := r != nil && state.Outlook(r) == custody.Waits && (r.Phase != round.Open || len(state.Pending(r)) > 0)
-	if r == nil || !waits && !isLeftToTwo(nodes) {
+	if r == nil || state.Outlook(r) != custody.Waits || r.Phase == round.Open && len(state.Pending(r)) == 0 {
 		return ""
 	}
 	return fmt.Sprintf("Round %d has no third disk, since fewer than three nodes work and have room. "+
 		"Start a node that is down, enlarge a full disk, add a node, or revoke those that have gone for good.", r.Number)
-}
-
-// isLeftToTwo reports whether two nodes answer, and three others that do not are not marked down. Two are too few to
-// mark them, so the round's shards stay where no upload gets through.
-func isLeftToTwo(nodes []api.NodeStatus) bool {
-	answering, unmarked := 0, 0
-	for _, node := range nodes {
-		if node.Health != nil {
-			answering++
-		} else if !node.Down && !node.Draining {
-			unmarked++
-		}
-	}
-	return answering == round.AcksNeeded && unmarked >= round.Replicas
 }
 
 // whyPending describes a round that would close but for its pending entries.
