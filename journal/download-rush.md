@@ -89,4 +89,8 @@ These are from a model of one bank with 48 shards, in `remote/schedule_test.go`.
 
 Three slow neighbours gained nothing. A bank does not yet hold back its last shards from a slow node that is free.
 
+On twelve separate machines in three sites, five nodes were half idle from 1.5 s after the publication, while four or five stayed full until 3.5 s. Shares by speed had made the [two halves of the nodes](orderly-download.md#twelve-nodes-and-no-groups) unequal.
+So a bank with room in its window now turns to a replica that it has not asked, if a node is three requests behind. In a model that took a download with one overloaded node from 1.2 s to 1.0, and gained only 2 to 5% with random speeds.
+To use all twelve nodes from the start would spread the load better, and costs the open files that the halves were made to save.
+
 **What stands in the way** is the price of a byte. In a local profile the cipher was two fifths of what serving costs, the write to the kernel two fifths, and a copy inside TLS a tenth. Together that was about 0.8 core-seconds a GB, and the separate machines' network takes another 2 to 2.7.

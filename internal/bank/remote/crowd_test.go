@@ -93,6 +93,28 @@ func TestABankInACrowdAsksAStoppedNodeOnlyOnce(t *testing.T) {
 	}
 }
 
+func TestABankInACrowdTurnsToTheOtherHalfOfTheNodesForShardsThatOnlyASlowOneOfItsOwnHas(t *testing.T) {
+	const shard = 100 * time.Millisecond
+	info := infoFor(12, 1, 611)
+	info.Banks = 300
+	for i := range 8 {
+		info.PieceReplicas[12+i*4] = round.ReplicaSet{"node-004", "node-005", "node-003"}
+	}
+	for range 20 {
+		synctest.Test(t, func(t *testing.T) {
+			read := readFrom(t, info, func(name round.NodeName) time.Duration {
+				if name == "node-004" {
+					return 2 * shard
+				}
+				return shard
+			})
+			if asked, connections := read.asked["node-004"], read.connections["node-004"]; asked > 6 || connections > 1 {
+				t.Errorf("it asked the slow node for %d shards on %d connections, and took %s", asked, connections, read.took)
+			}
+		})
+	}
+}
+
 func TestABankInACrowdAsksHalfOfTwelveNodesUnlessOneOfThoseHasStopped(t *testing.T) {
 	const shard = 100 * time.Millisecond
 	info := infoFor(12, 1, 72)

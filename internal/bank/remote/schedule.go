@@ -159,7 +159,6 @@ func (s *schedule) next(placement []round.ReplicaSet) (r shardRequest, ok bool) 
 
 // favourFreeNode puts first a shard that can be had from a node that has finished its requests. Each
 // connection is then kept busy, so a bank needs few, and a faster node serves more of the shards.
-// It helps the node that is furthest behind, and does so early: in the end only two others could.
 // Once a round has published, the standby serves its shards as well as the other two.
 //
 // It reports whether a request should begin. Where the window has one for each node, a second at a
@@ -175,38 +174,55 @@ func (s *schedule) favourFreeNode(placement []round.ReplicaSet, isHealthy func(r
 			free = append(free, name)
 		}
 	}
-	isFree := func(name round.NodeName) bool { return slices.Contains(free, name) }
-	i, most := -1, 0
-	for j, r := range s.waiting {
-		backlog := s.left[r.planned]
-		if isFree(r.planned) {
-			backlog += 2 // Nodes of about the same speed keep to their own shards.
-		}
-		if backlog > most && slices.ContainsFunc(placement[r.shard][:], isFree) {
-			i, most = j, backlog
-		}
-	}
-	if i < 0 && s.size > len(s.left) {
+	if s.helpWith(placement, 0, func(name round.NodeName) bool { return slices.Contains(free, name) }) ||
+		s.size > len(s.left) {
 		return true
-	} else if i < 0 {
-		// A node that has yet to be asked, or that seems unwell, is not among the free ones.
-		i = slices.IndexFunc(s.waiting, func(r shardRequest) bool {
+	}
+	// A node that has yet to be asked, or that seems unwell, is not among the free ones.
+	if s.putFirst(slices.IndexFunc(s.waiting, func(r shardRequest) bool { return s.busy[r.planned] == 0 })) {
+		return true
+	}
+	const worthAHandshake = 3
+	isNew := func(name round.NodeName) bool { _, isUsed := s.left[name]; return !isUsed && isHealthy(name) }
+	return s.helpWith(placement, worthAHandshake, isNew) ||
+		s.putFirst(slices.IndexFunc(s.waiting, func(r shardRequest) bool {
 			isOtherBusy := func(name round.NodeName) bool { return name != r.planned && s.busy[name] > 0 }
-			return s.busy[r.planned] == 0 || !slices.ContainsFunc(placement[r.shard][:], isOtherBusy)
-		})
+			return !slices.ContainsFunc(placement[r.shard][:], isOtherBusy) // So no other will come free for it.
+		}))
+}
+
+// helpWith gives one of some nodes a shard of the node that is furthest behind, if that has so many left.
+// They help before they have finished their own, since in the end only two others could.
+func (s *schedule) helpWith(placement []round.ReplicaSet, leastLeft int, mayHelp func(round.NodeName) bool) bool {
+	const ownFirst = 2 // Nodes of about the same speed keep to their own shards.
+	chosen, most, helper := -1, leastLeft-1, round.NodeName("")
+	for i, r := range s.waiting {
+		replicas, left := placement[r.shard], s.left[r.planned]
+		if left+ownFirst <= most {
+			continue
+		}
+		if mayHelp(r.planned) {
+			chosen, most, helper = i, left+ownFirst, r.planned
+		} else if j := slices.IndexFunc(replicas[:], mayHelp); j >= 0 && left > most {
+			chosen, most, helper = i, left, replicas[j]
+		}
 	}
-	if i < 0 {
-		return false
-	}
-	r := s.waiting[i]
-	if replicas := placement[r.shard]; !isFree(r.planned) && slices.ContainsFunc(replicas[:], isFree) {
-		r.node = replicas[slices.IndexFunc(replicas[:], isFree)]
+	if chosen >= 0 {
+		r := &s.waiting[chosen]
 		s.left[r.planned]--
-		s.left[r.node]++
-		r.planned = r.node
+		s.left[helper]++
+		r.node, r.planned = helper, helper
 	}
-	s.waiting = slices.Insert(slices.Delete(s.waiting, i, i+1), 0, r)
-	return true
+	return s.putFirst(chosen)
+}
+
+// putFirst moves a waiting request to the front, unless its index is -1.
+func (s *schedule) putFirst(i int) bool {
+	if i >= 0 {
+		r := s.waiting[i]
+		s.waiting = slices.Insert(slices.Delete(s.waiting, i, i+1), 0, r)
+	}
+	return i >= 0
 }
 
 // hasWorkFor reports whether a node is a replica of any shard that is waiting.
