@@ -22,6 +22,7 @@ import psutil
 from sealedsum._command import EXECUTABLE, run
 
 HERE, TENSORS = Path(__file__).parent, 50
+KINDS = {"compact": [], "differences": ["--differences", "--step-bound=1"], "holders": ["--holders=4"]}
 
 
 def write_bfloat16(path: Path, parameters: int, with_values: bool) -> None:
@@ -96,9 +97,9 @@ def through_program(bank: Any, kit: Path) -> list[str]:
     return [submit, fetch]
 
 
-def measure(folder: Path, cores: list[int], interface: str, parameters: int) -> list[str]:
+def measure(folder: Path, cores: list[int], kind: str, interface: str, parameters: int) -> list[str]:
     file, cluster, kit = folder / "model.safetensors", f"--dir={folder}/c", folder / "c/banks/bank-0001"
-    write_bfloat16(file, parameters, interface == "command")
+    write_bfloat16(file, parameters, kind == "differences")
     run(
         "dev",
         "up",
@@ -108,9 +109,11 @@ def measure(folder: Path, cores: list[int], interface: str, parameters: int) -> 
         "--quorum=1",
         "--max-weight=1",
         "--tolerance=1e-3",
+        *KINDS[kind],
     )
     try:
         if interface == "command":
+            write_bfloat16(file, parameters, True)
             return through_command(cores, kit, file, parameters)
         if interface != "go":
             return through_program(start(cores, sys.executable, HERE / "python_bank.py", kit, interface), kit)
@@ -127,6 +130,7 @@ def main() -> None:
         "--parameters", type=float, nargs="+", default=[1e4, 5e6], help="1e9 needs 35 GB of disk"
     )
     parser.add_argument("--through", choices=interfaces, nargs="+", default=interfaces)
+    parser.add_argument("--kind", choices=KINDS, default="compact")
     parser.add_argument("--cores", type=int, default=2, help="the bank's; default: 2")
     args = parser.parse_args()
     cores = sorted(os.sched_getaffinity(0))
@@ -135,7 +139,7 @@ def main() -> None:
     for parameters in map(int, args.parameters):
         for interface in args.through:
             with tempfile.TemporaryDirectory() as folder:
-                figures = measure(Path(folder), cores[: args.cores], interface, parameters)
+                figures = measure(Path(folder), cores[: args.cores], args.kind, interface, parameters)
             print(f"| {parameters:,} | {interface} | {' | '.join(figures)} |", flush=True)
 
 
