@@ -24,14 +24,30 @@ So one cost grew with the square of the banks, and three reactions to a slow led
 
 - **Whether an entry is saved takes three keys:** the mark, the marked entry and the bank's own. Only an entry that needs no mark, and stands behind it, still takes the list. A busy cluster has few of those.
 - **A bank in a crowd asks its own replicas about the third disk**, until one fails or 30 s have passed. The node holds that question for longer as more entries are pending, and only one caller at a time tries to save a long list by its pieces.
-- **With 1,000 banks, pulses go on** until the view is 30 s old, or 8 s near the round's end. A pulse may be 2 s late, and a bank pauses from its second failed wait in a row.
-  So a node that stops at the close of such a round costs its banks 1.5 s more, and one that has lost only the ledger up to 6 s more.
+- **With 1,000 banks, pulses go on** until the view is 30 s old, or 8 s near the round's end. A bank pauses from its second failed wait in a row.
+  So a node that has lost only the ledger at the close costs its banks up to 6 s more.
 - **A call's time shrinks with the ledger's silence**, and no longer with its slowness. A node's own loops always get the full 4 s.
 
 These were not timed one by one, and one machine does not show the collapse: it needs groups of thousands, and a ledger that is far away.
 
+## The second run
+
+Commit 6657f224 did not collapse. Its machines were slower, and needed 103 s for the bytes alone. The round closed at 316 s with 9,114 banks, and the added wait was 219 s, so **the target is still missed by far**.
+At 100 s, two nodes spent 4 to 5% of their process on handshakes, and under 1% on waiting banks. In the download, handshakes were 22%.
+
+| for each bank | | why |
+| --- | --: | --- |
+| pings | 29 | A bank makes too few calls to learn that nodes are slow, so it takes 0.7 s for silence. A ping needs a second connection |
+| handshakes that were not finished | 18 | We take these for dials that outlived their calls: Go cancels those when idle connections are closed. The node computed each all the same |
+| questions about the round | 15 | Among them is whether its pieces are lost: once a minute, and after each poll while the round is closed |
+| polls for the manifest | 32 | These are the usual ones of 6 s, on a connection that stays |
+
+- **One of 1,000 banks or more now expects 1.25 s for a handshake or a ping from the start.** Every rule for lateness already follows that figure, so pings, doubts about a site and second calls all come later. The price is that a node which really stops costs such a bank about 6 s, from 2.
+- **A node looks whether the caller is still there** before it computes a handshake.
+- **Such a bank asks about lost pieces** after 30 s of a closed round, or five minutes of an open one.
+- **Its pause is 8 s at most.** It had been 16 s, and a tenth of the banks learnt of the manifest over 26 s late.
+
 ## What was left
 
-- A waiting bank asks once a minute whether the cluster has lost its pieces, at the price of some handshakes.
-- A node does the handshake of a caller that has given up meanwhile. One had 4,140 of those.
-- Under such a load the collector took a quarter of a node, since it scans the stacks of 9,000 connections. We take that for an effect.
+- A bank closes its connections between its steps, and makes new ones for the download just when all the others do.
+- In the first run the collector took a quarter of a node, since it scans the stacks of 9,000 connections. We take that for an effect.

@@ -34,8 +34,10 @@ const (
 	// connectWithin is how long a working node takes to accept one, apart from the network's delay.
 	connectWithin = 250 * time.Millisecond
 	// Thousands of banks that go from node to node keep a slow cluster from catching up (journal/a-crowd-that-waits.md).
-	// So one among manyBanks gives a pulse more time, and from its second failure in a row it pauses before each wait.
-	graceAmongMany, longestPauseAmongMany = 4 * pulseGrace, 16 * time.Second
+	// So from its second failure in a row, one among manyBanks pauses before each wait.
+	longestPauseAmongMany = 8 * time.Second
+	// Such a bank asks whether its pieces are lost only once a round has been closed for a while, or open for long.
+	closedAmongMany, openAmongMany = timing.Stall, 5 * timing.Idle
 )
 
 // Publication is a published round whose manifest has been verified.
@@ -61,7 +63,7 @@ func (c *Cluster) Await(ctx context.Context, n round.Number, wait time.Duration)
 func (c *Cluster) AwaitAndMend(
 	ctx context.Context, n round.Number, wait time.Duration, first api.Part, resend func(context.Context, Need),
 ) (*Publication, error) {
-	askedAt, wasClosed := c.env.Now(), false
+	askedAt, closedAt := c.env.Now(), time.Time{}
 	w := &waiter{Cluster: c, first: first, until: askedAt.Add(wait)}
 	mending, stopMending := context.WithCancel(ctx)
 	var mender errgroup.Group
@@ -104,12 +106,26 @@ func (c *Cluster) AwaitAndMend(
 		}
 		// Nearly every round publishes within one poll of its close, and then this costs nothing.
 		// That the round is still open is one node's word, so the bank also asks now and then.
-		if resend != nil && n != 0 && (wasClosed || c.env.Now().Sub(askedAt) >= timing.Idle) {
+		if resend != nil && n != 0 && w.isTimeToAsk(askedAt, closedAt) {
 			mender.TryGo(mend)
 			askedAt = c.env.Now()
 		}
-		wasClosed = refusal.From(err).Closed
+		if !refusal.From(err).Closed {
+			closedAt = time.Time{}
+		} else if closedAt.IsZero() {
+			closedAt = c.env.Now()
+		}
 	}
+}
+
+// isTimeToAsk is about lost pieces. closedAt is since when the answers have called the round closed, if they do.
+func (w *waiter) isTimeToAsk(askedAt, closedAt time.Time) bool {
+	now, whileClosed, whileOpen := w.env.Now(), time.Duration(0), timing.Idle
+	if w.isAmongMany() && w.until.Sub(now) > closedAmongMany { // A wait that ends soon cannot put it off.
+		whileClosed, whileOpen = closedAmongMany, openAmongMany
+	}
+	isClosedForLong := !closedAt.IsZero() && min(now.Sub(closedAt), now.Sub(askedAt)) >= whileClosed
+	return isClosedForLong || now.Sub(askedAt) >= whileOpen
 }
 
 // waiter is one wait for a manifest.
@@ -302,9 +318,6 @@ func (w *waiter) askAndNoteOutage(ctx context.Context, node Node, q manifestQues
 func (w *waiter) askForManifest(ctx context.Context, node Node, q manifestQuestion) (answer shown, err error) {
 	var mu sync.Mutex
 	grace := pulseGrace << min(w.moves.Load(), 6)
-	if w.isAmongMany() {
-		grace = max(grace, graceAmongMany)
-	}
 	due, roundTrips := w.env.Now().Add(pulseGrace), time.Duration(callRoundTrips)
 	// An honest node answers when the wait is over, so pulses cannot hold a bank for much longer than that.
 	lastPulse := w.env.Now().Add(q.wait + timing.Stall)

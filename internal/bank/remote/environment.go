@@ -91,6 +91,10 @@ func (n *network) Dial(a api.Address) Node {
 	return &api.Conn{Conn: n.dialer.Dial(a.URL, config), Model: n.Model(), CheckNode: check}
 }
 
+// slownessAmongMany is what one of manyBanks expects from the start. It makes too few calls to learn that the nodes
+// are busy, and each of its pings and second calls would cost them a handshake (journal/a-crowd-that-waits.md).
+const slownessAmongMany = 1250 * time.Millisecond
+
 // slowness is what load and distance now add to a call. A caller that asked another node any sooner would add to the load.
 func (c *Cluster) slowness() time.Duration {
 	if n, ok := c.env.(*network); ok {
@@ -116,6 +120,8 @@ func New(k *kit.Kit, wrap api.Wrap) *Cluster {
 	env.notices, c.dealtBanks = c.Notices, k.Federation.Founding.Banks
 	if k.Credentials.Self().Role != identity.Bank {
 		c.Detail = record.Full
+	} else if c.dealtBanks >= manyBanks {
+		env.dialer.LeastSlowness = slownessAmongMany
 	}
 	return c
 }

@@ -73,8 +73,34 @@ func TestOneOfThousandsAsksSeldomWhileEveryNodeRefusesItsWait(t *testing.T) {
 		for _, calls := range b.calls {
 			total += calls
 		}
-		if total < 5 || total > 14 {
+		if total < 5 || total > 19 {
 			t.Errorf("it made %d calls in a minute", total)
+		}
+	})
+}
+
+func TestOneOfThousandsAsksAboutLostPiecesOnlyOnceARoundIsStuck(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		many, _ := bankOfAGroup()
+		ago := func(d time.Duration) time.Time { return time.Now().Add(-d) }
+		for i, c := range []struct {
+			cluster           *Cluster
+			askedAt, closedAt time.Time
+			left              time.Duration
+			want              bool
+		}{
+			{scripted(nil), ago(pollFor), ago(pollFor), time.Hour, true},
+			{scripted(nil), ago(time.Minute), time.Time{}, time.Hour, true},
+			{many, ago(time.Minute), time.Time{}, time.Hour, false},
+			{many, ago(time.Minute), ago(pollFor), time.Hour, false},
+			{many, ago(time.Minute), ago(pollFor), pollFor, true},
+			{many, ago(time.Minute), ago(time.Minute), time.Hour, true},
+			{many, ago(openAmongMany), time.Time{}, time.Hour, true},
+		} {
+			w := &waiter{Cluster: c.cluster, until: time.Now().Add(c.left)}
+			if w.isTimeToAsk(c.askedAt, c.closedAt) != c.want {
+				t.Errorf("in case %d it asks: %t", i, !c.want)
+			}
 		}
 	})
 }

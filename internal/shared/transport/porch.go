@@ -67,6 +67,8 @@ const (
 	porchBeat = 250 * time.Millisecond
 	// helloBytes reaches beyond the protocols in the first message of our own client.
 	helloBytes = 1024
+	// handshakeRecord is the first byte of TLS.
+	handshakeRecord = 22
 )
 
 // ErrCrowded is the refusal of a node that has no time for a handshake.
@@ -187,6 +189,11 @@ func (p *porch) greet(socket net.Conn) {
 		return
 	}
 	greeted := &greetedSocket{Conn: socket, unread: hello[:n], endTurn: endTurn}
+	// A caller that has given up meanwhile gets no handshake. It counts as one that was not finished.
+	if hello[0] == handshakeRecord && hasHungUp(socket) {
+		greeted.unread = nil
+		greeted.Close()
+	}
 	select {
 	case p.greeted <- greeted:
 	case <-p.open.Done():
