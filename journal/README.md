@@ -105,6 +105,7 @@ Entries are not updated when later work changes a figure or [a word](places.md#o
 | [single-flags](single-flags.md) | banks say which rows they moved, and which tensors are no variances or ties |
 | [handed-bases](handed-bases.md) | what a newcomer's unverified base counts for, and rounds with no result |
 | [wide-ring](wide-ring.md) | whole weights in vector code |
+| [features-timed](features-timed.md) | differences, key holders, statistics and backups, through each interface, small and large |
 | [narrow-ring](narrow-ring.md) | the 30-bit ring of differences: its security, its noise and its speed |
 | [key-holders](key-holders.md) | no bank reads another's update; the screen; where the shares live |
 | [optional-screen](optional-screen.md) | holders without the screen; a limit on verdicts that nodes cannot reset; training on after an abandoned round |

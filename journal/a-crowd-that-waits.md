@@ -47,6 +47,9 @@ At 100 s, two nodes spent 4 to 5% of their process on handshakes, and under 1% o
 - **Such a bank asks about lost pieces** after 30 s of a closed round, or five minutes of an open one.
 - **Its pause is 8 s at most.** It had been 16 s, and a tenth of the banks learnt of the manifest over 26 s late.
 
+On one machine, 2,400 small banks came within 10 s to three nodes that shared one core. In one run each, these changes took the pings from 4,478 to 935, and the unfinished handshakes from 2,236 to none.
+The nodes' processor time fell only from 27.9 s to 27.3, and the added wait stayed at 18 s, since that core was full either way.
+
 ## What was left
 
 - A bank closes its connections between its steps, and makes new ones for the download just when all the others do.
