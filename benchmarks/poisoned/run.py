@@ -88,10 +88,11 @@ class Run(ExitStack):
     def play(self, *, poison: bool = False) -> None:
         """The fifth bank comes last, and sends the base back or spoils it."""
         status = self.honest_receipts()
+        number = status.open_round or 0
         base = self.fifth.fetch(status.base_round).tensors if status.base_round else self.initial
         update = {name: np.full_like(values, -8) if poison else values for name, values in base.items()}
-        self.fifth.submit(update, round=status.open_round, after=status.base_round, weight=task.ROWS)
-        self.fifth.fetch(status.open_round, wait=PATIENCE_S)
+        self.fifth.submit(update, round=number, after=status.base_round, weight=task.ROWS)
+        self.fifth.fetch(number, wait=PATIENCE_S)
 
     def qualities(self) -> list[float]:
         self.honest_receipts()
