@@ -131,3 +131,18 @@ func TestANodeThatIsBackWithItsRenewalIsAskedWhoIsRevoked(t *testing.T) {
 	must.Do(c.Kill(caller.Name, back.Name))
 	askUntilItWaitsFor(back, caller)
 }
+
+// One operator can announce any edition, and the highest that was announced never falls.
+func TestLettersAreStillSavedAfterAFarEditionWasAnnounced(t *testing.T) {
+	t.Parallel()
+	ctx, c := clustertest.Context(t), clustertest.Up(t, clustertest.Small())
+	announce := func() { must.Get(operate.Order(ctx, clustertest.Operator(t, c), policy.Instruction{Mail: 1 << 62})) }
+	renew := func() { publishRenewal(t, c) }
+	for _, step := range []func(){renew, announce, renew} {
+		step()
+		awaitFile(ctx, t, c.Nodes(), "letters", "certificate")
+		for _, node := range c.Nodes() {
+			must.Do(os.Remove(filepath.Join(node.DataDir, "letters")))
+		}
+	}
+}
