@@ -73,10 +73,13 @@ Each row is one run. The area was 0.827 to 0.831 before the poison, and 0.50 at 
 | --- | --- | --- | --- | --- |
 | PyTorch | whole weights | decline | none, `kill-nodes` | 0.827 to 0.828 |
 | PyTorch | differences | adopt | `kill-nodes`, `kill-banks` | 0.827 to 0.829 |
+| PyTorch | differences | adopt | none, `restore` | 0.825 to 0.828 |
 | the Trainer | whole weights | adopt | none, `kill-nodes` | 0.828 to 0.830 |
 | the Trainer | differences | decline | `kill-nodes`, `restore` | 0.828, and 0.819 |
+| the Trainer | differences | decline | `restore` | 0.825 |
 | Flower | whole weights | decline | `kill-nodes`, `restore` | 0.826 to 0.829 |
 | FLARE | whole weights | decline | `kill-nodes`, `restore` | 0.825 to 0.829 |
+| FLARE | whole weights | adopt | `restore` | 0.826 to 0.827 |
 
 The first runs found two faults, both in a restore.
 
@@ -84,7 +87,7 @@ The first runs found two faults, both in a restore.
   To approve it unseen would let one operator slip any order into a restore.
 - **With differences, the revert could not be repeated.** The backup had only the newest snapshot, which was of the poisoned model. It now has every snapshot that two nodes keep and whose rounds are retained. That costs up to two more snapshots in a backup.
 
-`a-revert-that-only-one-kit-has-seen.txtar` has both. Straight after a restore the area was 0.78 to 0.80, since banks train on from an update whose round was lost. The script therefore judges a restore two rounds later.
+`a-revert-that-only-one-kit-has-seen.txtar` has both. Straight after a restore the area was 0.78 to 0.80, since banks train on from an update whose round was lost. The script at first failed two of the runs above for that, those of FLARE and the Trainer with both faults. It now judges a restore two rounds later.
 
 ## What is open
 
