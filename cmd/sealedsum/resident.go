@@ -22,6 +22,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"sync/atomic"
@@ -39,6 +40,9 @@ const (
 	socketsOfACommand = 3
 	// windUp is how long interrupted commands may take to clean up once the caller has gone.
 	windUp = 5 * time.Second
+	// ballastBytes are never touched, and so take no memory, but let as much garbage gather. Little else stays
+	// alive between commands, so Go would collect several times in a small round, and empty its pools each time.
+	ballastBytes = 24 << 20
 )
 
 func newResidentCommands() []*cobra.Command {
@@ -51,6 +55,7 @@ func newResidentCommands() []*cobra.Command {
 			if !isUnix {
 				return errors.New("only the Python package can use this command")
 			}
+			defer runtime.KeepAlive(make([]byte, ballastBytes))
 			return new(resident).serve(cmd.Context(), control)
 		},
 	}}
@@ -151,7 +156,7 @@ func (r *resident) run(ctx context.Context, data, answer, log *os.File) {
 // rest gives back the memory of a large transfer, which the caller now needs for its training.
 func rest() {
 	memory := []metrics.Sample{{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}}
-	if metrics.Read(memory); memory[0].Value.Uint64()-memory[1].Value.Uint64() > 2*garbageBytes {
+	if metrics.Read(memory); memory[0].Value.Uint64()-memory[1].Value.Uint64() > 2*garbageBytes+ballastBytes {
 		unlimitGarbage()
 		debug.FreeOSMemory()
 		debug.FreeOSMemory() // Pools keep their buffers through one collection.
