@@ -76,23 +76,33 @@ These are 100 trees of depth 6 at a rate of 0.1, and means of three seeds. Only 
 
 | rows | SealedSum | pooled | pooled, min_child_weight=10 | largest bank | gaps to pooled |
 | --- | --- | --- | --- | --- | --- |
-| marketing | 0.6314 | 0.6344 | 0.6310 | 0.5936 | -0.0008, -0.0050, -0.0031 |
-| applications | 0.3375 | 0.3352 | 0.3369 | 0.3029 | +0.0029, +0.0026, +0.0012 |
-| churn | 0.1004 | 0.0988 | 0.1013 | 0.0847 | +0.0027, -0.0015, +0.0037 |
-| payments | 0.2754 | 0.2790 | 0.2823 | 0.2236 | -0.0090, +0.0108, -0.0125 |
-| credit | 0.3978 | 0.3938 | 0.3973 | 0.3783 | +0.0045, +0.0018, +0.0057 |
+| marketing | 0.6298 | 0.6344 | 0.6310 | 0.5936 | -0.0001, -0.0116, -0.0019 |
+| applications | 0.3381 | 0.3352 | 0.3369 | 0.3029 | +0.0022, +0.0039, +0.0026 |
+| churn | 0.1061 | 0.0988 | 0.1013 | 0.0847 | +0.0042, +0.0039, +0.0140 |
+| payments | 0.2788 | 0.2790 | 0.2823 | 0.2236 | -0.0025, +0.0062, -0.0043 |
+| credit | 0.4005 | 0.3938 | 0.3973 | 0.3783 | +0.0075, +0.0061, +0.0066 |
 
-Every mean is within 0.005, against the target of 0.01. One seed of the payments is 0.0125 below, and another 0.0108 above.
+No mean is more than 0.005 below pooled XGBoost's, against the target of 0.01. One seed of the marketing calls is 0.0116 below.
+
+The tables were run twice, since the default noise was then [raised for privacy](what-histograms-show.md) from 0.5 to 0.75.
+With 0.5 the means were 0.6314, 0.3375, 0.1004, 0.2754 and 0.3978, and the worst seed was 0.0125 below.
 
 ## Speed
 
-These are from an idle machine of 32 cores, by `benchmarks/trees/speed.py`. With 240,000 rows of 30 columns at ten banks,
-100 trees took 18.9, 19.3 and 19.8 s, in 118 rounds.
+These are from an idle machine of 32 cores, by `benchmarks/trees/speed.py`, with 240,000 rows of 30 columns, a depth of 6
+and a noise of 0.5. Every bank had the same model.
+
+| job | rounds | seconds | target |
+| --- | --- | --- | --- |
+| 100 trees at ten banks, before the resident client had [its ballast](resident-client.md#what-it-gains) | 118 | 19.8, 19.3 and 18.9 | |
+| the same with it, on another such machine | 118 | 17.0 and 17.0 | half of FLARE's |
+| 20 trees at ten banks, with ten key holders | 38 | 16.1 | |
+| 500 trees at 30 banks, in `lab/nearsites`, with a node killed and a bank restarted | 531 | 238, in one run | 300 |
 
 ## What stands in the way
 
-In the run with ten banks, the clients took 95 processor seconds, the nodes 50, Python 35 and the histograms 13. So three
-quarters is the cost of a round of 126,000 cells.
+In the run with ten banks, the clients took 61 processor seconds, the nodes 44, Python 35 and the histograms 13. So two
+thirds is the cost of a round of 126,000 cells.
 
 - With noise, g and h need about 20 bits each for a few hundred thousand rows, and a cell has 35 to 40. Packing both into
   one would halve a round. Larger tables would need two such rounds for each tree, so it was left.

@@ -41,6 +41,9 @@ On an idle machine of 32 cores, with no distance between them, turns of 20 round
 The medians are as 1.07 to 1, and the target is 1.15. The turns' own ratios were 0.97, 1.17 and 1.28. On three cores of a busy machine they had been 1.29, 0.98 and 1.14. The package from before this change was not timed in this way.
 A call that only describes the model now takes 1.7 ms in the resident process, and 0.8 ms in Python. A round takes 5.7 ms in Python.
 Collecting garbage less often, with `GOGC=400`, took a round in the resident process from 48 and 60 ms to 46 and 49, for three times the memory, and was left out.
+That was measured on three cores, and the verdict was wrong for larger machines and rounds. In a job of trees, a profile showed a quarter of the client's time in the collector and the sweeper, since each round makes several times the garbage of the 5 MB that stay alive.
+The process now has a ballast of 24 MB that is never touched. Unlike `GOGC`, that costs a fixed amount however large the model is. On 32 cores, ten clients took 60 and 62 processor seconds for 118 rounds, where they had taken 94 to 98.
+Those runs were on two machines of one kind, and not in turns. Python's own time was the same on both. The table above is from before this.
 
 A profile then showed a cost that Go's banks paid too. Each fetch parsed every kept receipt, which was 7% of the client's time over the first 80 rounds, and grows until there are 256. It now parses only those whose files have changed.
 

@@ -24,8 +24,18 @@ loudest.
 | the floor, and noise of a quarter of a fraud's gradient | 0, 16 | 0, 27 | 0, 3 | 0, 43 |
 | the floor, and twice that noise | 0, 0 | 0, 10 | 0, 0 | 0, 14 |
 | that, with g clipped to twice the noise; the attack now tries h too | 0, 0 | 0, 22 | 0, 0 | 0, 1 |
-| **that, with more noise in h, and h clipped too** | **0, 0** | **0, 0** | **0, 0** | **0, 0** |
+| that, with more noise in h, and h clipped too | 0, 0 | 0, 0 | 0, 0 | 0, 0 |
 | the same without the floor | 0, 2 | 0, 3 | 0, 0 | 0, 0 |
+
+That was the default, as `noise=0.5`, until the attacks were given longer jobs:
+
+| noise | trees | rare fraud | with `scale_pos_weight=50` | balanced | regression |
+| --- | --- | --- | --- | --- | --- |
+| 0.5 | 100 | 0, 1 | 0, 4 | 0, 1 | 0, 2 |
+| **0.75** | 100, and 500 | **0, 0** | **0, 0** | **0, 0** | **0, 0** |
+| 1 | 100 | 0, 0 | 0, 0 | 0, 0 | 0, 0 |
+
+So the default is 0.75, which cost no accuracy on [five tables](boosted-trees.md#accuracy-on-rows-that-nothing-was-tuned-to).
 
 Any noise ends the first attack. Only a bound on each row, relative to the noise, ends the second.
 
@@ -51,7 +61,7 @@ Noise is drawn from a digest of the bank's rows and the job's settings, so repea
 These are 100 trees at one bank, on scikit-learn's generated data, with one seed. The scores are R², or the
 precision-recall area.
 
-| rows | XGBoost | with `min_child_weight=10` | ours with no noise | defaults | `noise=1` |
+| rows | XGBoost | with `min_child_weight=10` | ours with no noise | `noise=0.5` | `noise=1` |
 | --- | --- | --- | --- | --- | --- |
 | regression, 3,000 | 0.930 | 0.932 | 0.936 | 0.939 | 0.937 |
 | regression with a heavy tail, 20,000 | 0.648 | 0.649 | 0.655 | 0.662 | 0.651 |

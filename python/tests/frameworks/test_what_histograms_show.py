@@ -68,6 +68,10 @@ def test_the_defaults_expose_no_customer_where_xgboosts_would(tmp_path, monkeypa
     assert exposed(tmp_path / "defaults", monkeypatch, kind) == [0, 0]
 
 
+def test_a_longer_job_exposes_no_customer_either(tmp_path, monkeypatch):
+    assert exposed(tmp_path, monkeypatch, "weighted", trees=100) == [0, 0]
+
+
 def test_a_total_is_random_if_it_lacks_a_member_or_its_reader_is_not_one(tmp_path):
     """A compromised node can hand out a round that has one member's histograms, and others' hellos."""
     cluster, sent = PlayedCluster(tmp_path, 3), []
