@@ -50,6 +50,9 @@ At 100 s, two nodes spent 4 to 5% of their process on handshakes, and under 1% o
 On one machine, 2,400 small banks came within 10 s to three nodes that shared one core. In one run each, these changes took the pings from 4,478 to 935, and the unfinished handshakes from 2,236 to none.
 The nodes' processor time fell only from 27.9 s to 27.3, and the added wait stayed at 18 s, since that core was full either way.
 
+That run showed one more cost. On a busy cluster nearly every commit is answered as pending, and each bank then had the replicas sign for it alone, twice if they were slow.
+The banks that one mark saves now share one statement, as those that commit together do. In one more run that took the requests for a bank from 16.7 to 13.2, the processor time to 22.1 s, and the p99 added wait to 12 s. The machine was less busy by then.
+
 ## What was left
 
 - A bank closes its connections between its steps, and makes new ones for the download just when all the others do.

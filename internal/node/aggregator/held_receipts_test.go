@@ -292,6 +292,31 @@ func TestOneStatementOfEachReplicaAnswersTheBanksThatCommitTogether(t *testing.T
 	})
 }
 
+func TestTheBanksThatOneMarkSavesShareTheReplicasStatements(t *testing.T) {
+	const banks = 20
+	withWholeNodes(t, busyRoundOf(banks+1), func(x *wholeNodes) {
+		x.sendTime.Store(int64(time.Second))
+		x.inTurn(banks, 0, func(i int) { x.mustSubmit(1, i) })
+		x.sendTime.Store(0)
+		pending := len(x.state().Pending(x.state().Rounds[1]))
+		var answers sync.Map
+		x.inTurn(banks, 0, func(i int) {
+			receipt, _ := x.state().ReceiptOf(1, bankName(i))
+			q := api.CopiesQuestion{Bank: bankName(i), Digest: receipt.Digest, Challenge: round.Nonce{1, byte(i)}}
+			copies := must.Get(must.Get(x.node("node-1")).Copies.Collect(x.Context(), 1, q))
+			if !copies.AreEnough() || copies.IsPending || !slices.Contains(copies.Asked, q.Hash()) {
+				x.Errorf("the answer to %s is %+v", bankName(i), copies)
+			}
+			answers.Store(copies, true)
+		})
+		batches := 0
+		answers.Range(func(_, _ any) bool { batches++; return true })
+		if pending != banks || batches > banks/2 {
+			x.Errorf("for %d banks that waited, each replica has signed %d times", pending, batches)
+		}
+	})
+}
+
 func TestAnEntryIsNotStruckOutWhileItsBankSendsAPieceAgain(t *testing.T) {
 	withWholeNodes(t, busyRoundOf(1), func(x *wholeNodes) {
 		x.sendTime.Store(int64(time.Second))

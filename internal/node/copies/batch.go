@@ -37,13 +37,19 @@ type batches struct {
 // Statements returns the replicas' word for a saved entry, to go with the answer to its commit. It returns nil
 // if that is not enough for a receipt, or takes long.
 func (s *Service) Statements(ctx context.Context, n round.Number, q api.CopiesQuestion) *api.Copies {
+	return s.statements(ctx, n, q, statementsWithin)
+}
+
+func (s *Service) statements(
+	ctx context.Context, n round.Number, q api.CopiesQuestion, limit time.Duration,
+) *api.Copies {
 	state, _ := s.View.State()
 	r := state.Rounds[n]
 	if r == nil || q.Challenge == (round.Nonce{}) {
 		return nil
 	}
 	b := s.join(context.WithoutCancel(ctx), state.GroupOf(r, q.Bank), q)
-	clock.Await(ctx, b.ended, nil, statementsWithin)
+	clock.Await(ctx, b.ended, nil, limit)
 	select {
 	case <-b.ended:
 		if b.copies.AreEnough() {

@@ -33,8 +33,14 @@ func (s *Service) Collect(ctx context.Context, n round.Number, q api.CopiesQuest
 		// The more banks wait, the less often each has the replicas asked.
 		forOthers := time.Duration(len(state.PendingIn(entry.GroupID()))/maxBatch) * answerWithin
 		saving, cancel := context.WithTimeout(ctx, min(answerWithin+forOthers, api.MaxWait))
-		s.AwaitSaved(saving, entry)
+		state = s.AwaitSaved(saving, entry)
 		cancel()
+		// One mark may end hundreds of these waits, whose banks then share the replicas' signatures.
+		if own, _ := state.ReceiptOf(n, q.Bank); own != nil && own.Digest == q.Digest && !state.IsPending(own) {
+			if copies := s.statements(ctx, n, q, timing.SlowRetry); copies != nil {
+				return copies, nil
+			}
+		}
 	}
 	began := time.Now()
 	copies := s.askReplicas(ctx, n, q)
