@@ -80,6 +80,7 @@ Each row is one run. The area was 0.827 to 0.831 before the poison, and 0.50 at 
 | Flower | whole weights | decline | `kill-nodes`, `restore` | 0.826 to 0.829 |
 | FLARE | whole weights | decline | `kill-nodes`, `restore` | 0.825 to 0.829 |
 | FLARE | whole weights | adopt | `restore` | 0.826 to 0.827 |
+| FLARE | differences | decline | none | 0.828 to 0.829 |
 
 The first runs found two faults, both in a restore.
 

@@ -19,6 +19,7 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
+import psutil
 from safetensors.numpy import save_file
 
 import sealedsum
@@ -175,11 +176,12 @@ class Run(ExitStack):
 
 
 def end(program: subprocess.Popen[bytes]) -> None:
-    with suppress(ProcessLookupError, subprocess.TimeoutExpired):
-        os.killpg(program.pid, signal.SIGINT)  # A job then ends its own processes.
-        program.wait(10)
-    with suppress(ProcessLookupError):
-        os.killpg(program.pid, signal.SIGKILL)
+    """Flower and FLARE start processes in sessions of their own, which no signal to the group reaches."""
+    if program.poll() is None:
+        for process in psutil.Process(program.pid).children(recursive=True):
+            with suppress(psutil.NoSuchProcess):
+                process.kill()
+    program.kill()
     program.wait()
 
 
