@@ -10,7 +10,7 @@ The runs shared four cores of a machine whose load average was 90 to 130, so the
 | --- | --- | --- |
 | A receipt could rest on a sum that a strike then voided | A saved entry's bank missed its answer. A replica died, and its spare copied a sum that also had a pending entry, and signed for it. The bank asked again and got its receipt. Two more disks were lost, the pending entry was struck out, and the round never published | Mended. `client/voidable_test.go` failed in five runs of eight without the mend |
 | A bank with new private keys could go on showing its old certificate | A resident bank was refused once the old one was revoked, in one run of two. A TLS ticket that came just after `join accept` was kept, and written to the disk, as the new key's. A unit test shows that every time, and we infer that it was the cause | Mended, with that test |
-| One operator can announce the highest edition of letters | By reading. Nodes then save no later letters on their own disks until they restart | Passed on to be mended |
+| One operator can announce the highest edition of letters | By reading. Nodes then save no later letters on their own disks until they restart | Mended |
 | The test of a voided sum had lost its subject | It struck nothing out, and passed by a coincidence of its numbers | [Put right](checked-tests/third-copy.md#the-verdict) |
 
 ## Two disks at every stage
