@@ -194,6 +194,9 @@ class Load:
         ])  # fmt: skip
         event = {"op": "probe", "what": what, "node": node, "model": self.model, "start": now(), "round": 0}
         event["code"], body = self.cluster.get(connection, self.model, path)
+        if shard and event["code"] == "bad_request" and b"has no shard" in body:  # A small round has one.
+            path = path.replace(f"/shards/{shard}/", "/shards/0/")
+            event["code"], body = self.cluster.get(connection, self.model, path)
         event.update(end=now(), utc=time.time(), path=path)
         if what != "latest":
             event["round"] = number
