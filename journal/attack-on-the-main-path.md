@@ -53,18 +53,31 @@ The replays were judged by reading, beside the tests that exist: a proposal that
 Five resident Python banks played quick rounds on six real nodes, and checked each average. Meanwhile all certificates were renewed, a bank and a node got new private keys, and the banks got a new key.
 Connections that had been opened before were kept in use. After the old keys of that bank and that node were revoked, and then an operator, a bank and a node by name, every later request on them was refused.
 
+## New authorities by letter
+
+This was only read. Neither a node nor an operator can plant an authority, since the list's hash is inside a letter that an active authority has signed. An old letter cannot bring a retired one back.
+No numbered promise is weaker, but two things are:
+
+- To replace the authorities used to end a leak of their keys. Now a thief who gets a letter delivered first stays trusted at that member, and only the comparison of fingerprints shows it.
+- A read-only kit used to fix whom its owner trusts. Now its state folder can add to that, with no signature. The mend would be to keep the signed letters there, and to verify them from the kit's own authorities at each start.
+
 ## The promises under load
 
 Two runs recorded each call of eight banks, an auditor and a reader at each node, while nodes were killed, paused, cut off, starved, or given empty and old disks.
 One had five nodes and small rounds. The other had seven nodes in two groups, 400,000 values, and all three kinds of model. The programs were those of commit 6657f224.
 Together they made **177 rounds, 46 faults and 25,461 calls, and broke no promise.** All 1,038 receipts are in their manifests. The checker shares no code with the product, and caught 19 of 19 doctored records.
 
+One run of [the project's own check](../lab/promises/README.md), with key holders and two models, had 140 rounds and 75 faults. It reported 215 violations, all because its probes asked for the second or third shard of a round that now has one.
+Without those calls its record has none. The probe now turns to the first shard.
+
 ## The scripts of earlier checks
 
-These scripts are not part of the project. Two of the changes had made some of them wrong, and their rigs were changed, with every check left as it was.
+These scripts are not part of the project. Changes of the product had made some of them wrong. Their set-ups were changed, and every check was left as it was.
 
 - The rigs for backups and upgrades deal two operators, and have one give every order. Those orders were now only proposed, so some scripts broke, one saw its bug, and one passed for nothing. They now set `allow_one_operator_to_act_alone`.
 - One rig waited until three nodes had one snapshot and no other. Keepers now keep former ones too, so it waits for three that have the same pin and share a snapshot.
+- One script waited for failed reads to be logged as damage, which they no longer are. It counts the reads' errors.
+- One needs an update that has its receipt and is on only two disks, in order to look at a metric. No such state exists any more, so it cannot run.
 
 ## Not tried
 
