@@ -99,6 +99,16 @@ and a noise of 0.5. Every bank had the same model.
 | 20 trees at ten banks, with ten key holders | 38 | 16.1 | |
 | 500 trees at 30 banks, in `lab/nearsites`, with a node killed and a bank restarted | 531 | 238, in one run | 300 |
 
+**Against FLARE.** `benchmarks/trees/flare.py` times FLARE 2.9's unencrypted XGBoost on the same rows, without its start.
+On the same four cores of a busy machine, one after the other, it took 104.1 s for the 100 trees, and this trainer 26.0 s,
+with the default noise. That is a quarter, against the target of half, from one run of each. Their areas were 0.234 and
+0.248, though FLARE had the categories as numbers. On the idle machine, two runs of FLARE were stopped at 130 s, with
+their start, and gave no figure.
+
+**300 banks.** With 14 columns and a depth of 3, five trees took 76 s and 23 rounds on those four cores, through a real
+cluster. The first tree came after 53 s. A run of 20 trees on the idle machine was stopped at 80 s, with its start, and
+gave no figure. `limits.sh` has more runs at the limits, of which none has a recorded result.
+
 ## What stands in the way
 
 In the run with ten banks, the clients took 61 processor seconds, the nodes 44, Python 35 and the histograms 13. So two
