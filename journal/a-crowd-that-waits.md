@@ -53,6 +53,11 @@ The nodes' processor time fell only from 27.9 s to 27.3, and the added wait stay
 That run showed one more cost. On a busy cluster nearly every commit is answered as pending, and each bank then had the replicas sign for it alone, twice if they were slow.
 The banks that one mark saves now share one statement, as those that commit together do. In one more run that took the requests for a bank from 16.7 to 13.2, the processor time to 22.1 s, and the p99 added wait to 12 s. The machine was less busy by then.
 
+## The third run
+
+At commit a848992b, on machines that were a fifth quicker, all 10,000 banks were in and no handshake was left unfinished. The nodes spent 11.5 core-seconds on a GB, from 22. That commit has other changes too.
+The added wait was 104 s, **which still misses the target of 35 s for a first round**. The nodes were 20 to 37% idle while their doors held banks back for want of processor time.
+
 ## What was left
 
 - A bank closes its connections between its steps, and makes new ones for the download just when all the others do.
