@@ -29,6 +29,9 @@ const (
 	movedPerSecond = 100_000_000
 	// mostPatience outlasts the queue of a full link, and ends a probe before the node would seem to have been paused.
 	mostPatience = 3 * time.Second
+	// A node at which crowdOfBanks wait counts as one that has taken crowdLag to answer. It may stall before any answer
+	// has shown that, and the others have no room for its work.
+	crowdOfBanks, crowdLag = 8, 500 * time.Millisecond
 	// lagHalfLife is how soon a slow answer is forgotten.
 	lagHalfLife = 5 * time.Second
 	// diskStall is how long a disk may finish no write before other nodes, whose own disks work, take over.
@@ -155,6 +158,7 @@ func (c *Controller) examine(ctx context.Context, nodes []round.Node) ([]api.Fin
 			continue
 		}
 		h := answer.Value
+		c.noteQueue(nodes[answer.Index].Name, h.Queue)
 		f := api.Finding{IsUnfit: h.Problem != "", IsFull: h.IsFull, Why: h.Problem}
 		f.IsAway = f.IsUnfit && !strings.HasPrefix(h.Problem, outOfTouchProblem)
 		if h.DiskSilence > diskStall && c.Blobs.Silence() < diskStall/4 { // Nodes may share their storage.
@@ -163,6 +167,14 @@ func (c *Controller) examine(ctx context.Context, nodes []round.Node) ([]api.Fin
 		findings[answer.Index], healths[answer.Index] = f, h
 	}
 	return findings, healths
+}
+
+// noteQueue passes over a small round, whose banks all come at once and are soon through.
+func (c *Controller) noteQueue(at round.NodeName, queue *api.Queue) {
+	state, _ := c.View.Head()
+	if r := state.Current(); r != nil && queue != nil && queue.Waiting >= crowdOfBanks && !r.IsSmall() {
+		c.lags.note(at, crowdLag)
+	}
 }
 
 // listenToNeighbours calls a jury at the first sign that a neighbour has stopped, while anything is going on.

@@ -37,13 +37,16 @@ func (c *Controller) PutOffFor(s *rules.State) time.Duration {
 	return 0
 }
 
-// nextInquiry returns how long the last answer still keeps the round open. A large cluster is asked less often.
+// nextInquiry returns how long the last answer still keeps the round open. A large cluster is asked less often,
+// and most often by the nodes whose turns come first, or the calls would grow with the square of its size.
 func (c *Controller) nextInquiry(s *rules.State) time.Duration {
 	left := c.PutOffFor(s)
 	if left == 0 {
 		return 0
 	}
-	return max(min(left, timing.ProbeEvery*time.Duration(1+len(s.Nodes)/10)-time.Since(c.putOff.Load().askedAt)), 0)
+	every := timing.ProbeEvery * time.Duration(1+len(s.Nodes)/10)
+	every *= max(c.turn(s)/stepTurns.Length, 1)
+	return max(min(left, every-time.Since(c.putOff.Load().askedAt)), 0)
 }
 
 // heardAccount is a node's last account. A busy node may miss an inquiry, and its banks wait none the less.

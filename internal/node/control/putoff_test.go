@@ -218,3 +218,21 @@ func TestManyProbesOfANodeWithManyBanksShareOneAccount(t *testing.T) {
 		t.Errorf("it has looked at each bank %d times in two seconds", looks/banks)
 	}
 }
+
+func TestWhileACloseIsPutOffTheLaterNodesAskLessOften(t *testing.T) {
+	withAccounts(t, "a queue that never moves", func(x *timed, bank round.Bank) {
+		x.passUntil(10 * second)
+		x.queue(bank, 2)
+		x.passUntil(deadline + second)
+		asked := map[round.NodeName]map[time.Time]bool{x.all[0]: {}, x.all[4]: {}}
+		for range 20 {
+			pass(second)
+			for name, times := range asked {
+				times[x.nodes[name].putOff.Load().askedAt] = true
+			}
+		}
+		if first, last := len(asked[x.all[0]]), len(asked[x.all[4]]); first < 18 || last > 7 {
+			x.Errorf("in 20 s the first node has asked %d times, and the last %d times", first, last)
+		}
+	})
+}

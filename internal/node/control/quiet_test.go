@@ -29,6 +29,8 @@ type watching struct {
 	busyFor atomic.Int64
 	// lag delays those too.
 	lag atomic.Int64
+	// queue is what each node says of its line.
+	queue atomic.Pointer[api.Queue]
 	// steps has the names of the quiet nodes, each time that those changed.
 	steps chan string
 }
@@ -144,7 +146,7 @@ func (l line) Health(ctx context.Context, of round.Node) (*api.Health, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &api.Health{Problem: n.Problem(), DiskSilence: n.Controller.Blobs.Silence()}, nil
+	return &api.Health{Problem: n.Problem(), DiskSilence: n.Controller.Blobs.Silence(), Queue: l.x.queue.Load()}, nil
 }
 
 func (l line) Opinion(ctx context.Context, of round.Node, about []round.NodeName) (*api.Opinion, error) {
@@ -245,6 +247,20 @@ func TestWhereAllAnswersAreSlowOnlyASilentNodeIsSetAside(t *testing.T) {
 		x.pause("c")
 		x.expect(2*mostPatience, "c", "")
 		x.expectSteps("c")
+	})
+}
+
+func TestWhileCrowdsWaitANodeMayStallForASecond(t *testing.T) {
+	withWatching(t, 6, replaceAfter, func(x *watching) {
+		x.queue.Store(&api.Queue{Waiting: 30})
+		pass(2 * timing.ProbeEvery)
+		x.pause("c")
+		pass(time.Second)
+		x.lose(nil)
+		x.expect(replaceAfter, "", "")
+		x.pause("d")
+		x.expect(mostPatience, "d", "")
+		x.expectSteps("d")
 	})
 }
 
