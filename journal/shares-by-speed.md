@@ -17,7 +17,7 @@ A prototype that was told the speeds carried 1.9 times as much. What was missing
 
 Voters and the leader need no rule of their own, because their extra work makes them slower by this measure.
 
-**A busy node asks.** Every probe of a neighbour carries its load. A node that is over 70% busy, beside one that is a fifth less so, asks all the nodes, and one transaction records the speeds and moves the shards.
+**A busy node asks.** Every probe of a neighbour carries its load. A node that is over 70% busy ([now 80%](what-a-fault-costs.md#the-changes)), beside one that is a fifth less so, asks all the nodes, and one transaction records the speeds and moves the shards.
 An idle or evenly loaded cluster makes no further call. Nor does a model with small updates, whose nodes store too little to be measured.
 
 **A move is small.** A shard keeps both nodes that have its pieces. One of them becomes the standby, and the standby may be replaced by another node, as long as the shard keeps its zones.

@@ -86,6 +86,8 @@ In a traced pause, the jury was asked after 0.25 s, answered 0.41 s later, and t
 
 ## What stands in the way
 
+[A later entry](what-a-fault-costs.md) has the times on an idle machine, and the next step for slow sites.
+
 - **A silent site costs 2 s at one close,** because a signer gives two unheard witnesses their full time. That timer is part of the security argument.
 - **A slow site costs more than a dead one:** 7 to 14 s once, against 3 s. Trials need about 6 s and two judges, and the rule for laggards waits for a commit first. Signers may wait 2 s for it at later closes too, since it is sometimes heard.
   The next step is to let two nodes whose copies to one zone were overtaken mark it quiet, with no trial.
