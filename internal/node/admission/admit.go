@@ -214,7 +214,7 @@ func (a *Controller) measure() load {
 	queued := float64(a.queuedBytes.Load()) / float64(forDistance(mostQueuedBytes, roundTrip))
 	l.strain, l.hasSlack = max(l.strain, queued), l.hasSlack && queued < 0.25
 	if s := a.Supplies; s.ProcessorIsFull() {
-		// Another upload would only slow the others down, and all their pieces would wait in memory for longer.
+		// Another upload would only keep all the others' pieces in memory for longer (journal/half-a-byte.md).
 		held := float64(a.bufferedBytes.Load()) / float64(s.bufferBytes/2)
 		l.strain, l.hasSlack = max(l.strain, held), l.hasSlack && held < 0.5
 	}

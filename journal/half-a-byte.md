@@ -1,0 +1,78 @@
+# Can a byte cost half?
+
+## The question
+
+The aim was that a node spends half of c092c165's processor time on an uploaded byte, and that six machines carry twice as many. [Sums as third copies](third-copy.md), [the cache](cost-of-memory.md) and [larger shards](larger-shards.md) had not been timed against that commit.
+
+**The answer is no. A byte costs about 0.7 in `standard`, and 0.8 in `compact`.**
+
+## The measurement
+
+The two commits ran alternately on 32 cores with no other work. Three workloads ran side by side, on cores of their own and one disk: two through `benchmarks/node_cost.py`, and `steady`, which is one round of `one-machine.toml` with 90 banks, no stragglers and no fault. Every sum was checked.
+The host withheld 52 core-seconds in the first run of c092c165, which is the first figure of each cell. In the first run of the new code it withheld 398, and that ran out of time. So the new code has two runs.
+
+| | c092c165 | with fewer writes | and the new door | ratio | aim |
+| --- | --- | --- | --- | --: | --: |
+| `node-standard`, core-s/GB | 10.75, 8.55, 8.86 | 6.44, 5.89 | 5.93, 6.23 | **0.69** | 0.5 |
+| GB read for a GB | 1.49, 1.29, 1.36 | 0.23, 0.22 | **0.21, 0.20** | | 0.3 GB |
+| MB resident | 870, 780, 823 | 951, 1,001 | 864, 907 | | |
+| `node-compact`, core-s/GB | 11.78, 8.64, 8.86 | 7.83, 7.39 | 7.29, 7.19 | **0.82** | 0.5 |
+| MB resident | 445, 455, 458 | 565, 542 | 438, 467 | | |
+| MB/s in its second round | 286, 304, 356 | 532, 577 | 600, 647 | | |
+| `steady`, core-s | 36.6, 31.6, 28.3 | 22.2, 21.3 | | **0.69** | 0.55 |
+
+The rates depend on what the other workloads were writing just then. In the runs with the new door, a door also began with one place and not two. We left that out of the product, since it would slow a new node's first quick round.
+
+## What we changed
+
+**Fewer writes.** net/http sent the head of every request by itself, and the headers of a run's pieces went by themselves too. Each write is a packet, and may wake the node. A body of up to 3 KB now goes with its head, and a larger one fills its batches across its parts.
+A read also takes all the records that are at hand, where it used to return through a dozen readers for each 16 KB. Tests count the writes. We could not tell the gain from the noise.
+
+**A door that sees a full processor.** A trace of the cache showed up to eight uploads of `standard` at one node, and fifty of `compact`, half of which only waited for their entries. No piece was overdue, since the processor shared itself evenly among them.
+The door now also shuts while goroutines have been waiting at three looks in a row, and the model's pieces take over half of `buffer_mb`.
+
+| the sign of a busy processor | |
+| --- | --- |
+| The mean wait of goroutines, which the door already had | A host's stalls raise it. On separate machines it showed for up to 89% of the time, while they were 10% idle, so it would have throttled them |
+| The meter's busyness | It takes 4 s to say anything, and most of the memory has been touched by then |
+| **Goroutines that wait at every look** | One pause opens the door, so a processor with time to spare is never kept from work |
+
+We have not run it on separate machines. There the network may be full before the node's own threads are, and this rule then does nothing.
+
+## What stands in the way
+
+These are core-seconds for a GB, from one profile each on a busy machine, with half of the workloads' banks.
+
+| | `standard` | `compact` |
+| --- | --: | --: |
+| AES-GCM, three passes | 1.05 | 1.06 |
+| TCP | 0.79 | 1.10 |
+| copies around TLS | 0.33 | 0.39 |
+| BLAKE3, fingerprints and the fold | 0.93 | 0.84 |
+| **the passes that every byte needs** | **3.1** | **3.4** |
+| first touch of memory | 1.12 | 0.85 |
+| the store | 0.62 | 0.53 |
+| HTTP, admission, JSON and loops | 0.73 | 1.32 |
+| scheduler and collector | 0.45 | 0.72 |
+| ledger, witnesses, handshakes and signatures | 0.41 | 0.98 |
+| **all** | **6.45** | **7.8** |
+
+Half of c092c165's cost is 4.4. The passes take 3.1 to 3.4 of that, so the other rows would have to lose three fifths in `standard`, and three quarters in `compact`. Apart from the first touch, their largest item is Go's monitor thread, with 3%.
+
+**On separate machines the bytes on the link decide.** We set each node's processor time against its link's bytes, in the samples of twelve two-core nodes over three sites. At rest a machine used about 0.2 cores. For each GB in or out, the node then took about 1.5 core-seconds, and the carrying of packets 2.6.
+An uploaded GB is 3.6 on the links, where it was about 4.7. By those figures a node that needed only the roofline's 1.7 would carry 1.9 times as much as c092c165 (*estimated*). Twice as much needs fewer bytes.
+
+## What did not pay
+
+| idea | what we found |
+| --- | --- |
+| Go 1.27.3 | Its AES-GCM has no wider instructions either, and sealed 3.0 GB/s where Go 1.26 sealed 3.3, both on a busy machine |
+| Another BLAKE3 | `zeebo/blake3` 0.3.0 hashed 4.2 GB/s, and the library that we use 6.6 |
+| Huge pages for Go's heap | `steady` took 22.9 and 20.0 core-seconds, against 22.2 and 21.3 |
+| Waking for 512 KB in place of 2 MB; four threads on two cores | One run of each on a busy machine showed no gain, and more switches |
+| The bank sends each piece to both replicas | Not built. It would save a node a fifth of its time, and a third of its link's bytes (*estimated*). But the bank would send 400 MB, so the cost only moves. The consortium would have to want that |
+| Folding a very large model on arrival | Not built. Its prototype cost 0.92, and did without the subtraction that [checkpoints need](fold-on-arrival.md) |
+
+## A wrong guess
+
+We took the copies in user space for the large item, since they were 21% of a node's time on separate machines. Here they are 5%. The rest is the first touch of fresh pages, which a profile without the kernel's frames charges to the copy that meets them.
