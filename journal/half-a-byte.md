@@ -73,6 +73,37 @@ An uploaded GB is 3.6 on the links, where it was about 4.7. By those figures a n
 | The bank sends each piece to both replicas | Not built. It would save a node a fifth of its time, and a third of its link's bytes (*estimated*). But the bank would send 400 MB, so the cost only moves. The consortium would have to want that |
 | Folding a very large model on arrival | Not built. Its prototype cost 0.92, and did without the subtraction that [checkpoints need](fold-on-arrival.md) |
 
+## Unequal nodes
+
+`unequal-nodes.toml` was cut down, with `cores = [0.35, 0.7]` against `[0.525]`, and its data in memory. The cells are the rounds' seconds.
+
+| | unequal | equal | ratio of throughputs |
+| --- | --- | --- | --: |
+| a first round of 48 banks, alternately, beside the runs of overload below | 44.5, 46.9, 40.3 | 29.8, 28.7, 30.0 | **0.67** |
+| a first round of 32 banks, once, on five cores of a busy machine | 19.5 | 13.1 | 0.67 |
+| the second round of that run | 12.9 | 12.7 | **0.98** |
+
+The second rounds of the first row ran out of time, so those runs checked no sum. **The aim of 0.9 holds once the speeds are known, and not in a short first round.** In another run the shards moved after 9 s and after 21 s, and the nodes used 90% of their time. So the first round probably loses by the moves themselves.
+
+## Overload
+
+**The promised 85% does not hold, and starved nodes do worse under overload than at c092c165.** These are receipts by the deadline, from `make overload` on 32 cores, with four loads at once. A dash is a run that did not end within 70 s.
+
+| short of | 1x | 2x | 5x | 10x | 10x against the best, by medians |
+| --- | --- | --- | --- | --- | --: |
+| disk | 41, 32, 39 | 55, 42, 44 | 34, 37, 53 | 27, 39, 40 | 89% |
+| processor | 50, 132, 72 | 72, 112, 62 | -, 39, 53 | -, -, 42 | 58% |
+| processor, once, on a busy machine | 107 | | 46 | | |
+| the same at c092c165 | 120 | | 135 | | |
+
+The disk's worst overload had 49, 88 and 75% of the best of its series.
+
+**Starved nodes take the uploads, and are late with the receipts.** In another run at 5x, 138 banks had an entry within 20 s. But only 6 had a receipt within 15 s, and 89 within 20. So the count depends on whether one checkpoint ends just before the deadline or just after it.
+The door sees pieces and reads, and not the entries that wait to be saved, so new uploads take the processor from the checkpoint. The next thing to try is to shut it while the oldest pending entry is overdue. With doors that do not keep pace, those counts were 144, 16 and 116 in one run.
+
+Narrow links ran at 1x on a busy machine, where 57 updates would fit. They gave 4, 9 and 6 receipts within 30 s, although about 16 banks had an entry in the last two runs. Routers' queues of 1 s in place of 50 ms gave 14, so lost packets are part of the cause.
+To hold each checkpoint back until the last one was saved gave 6.
+
 ## A wrong guess
 
 We took the copies in user space for the large item, since they were 21% of a node's time on separate machines. Here they are 5%. The rest is the first touch of fresh pages, which a profile without the kernel's frames charges to the copy that meets them.
