@@ -69,3 +69,16 @@ So the receipt that "only one honest node has noted" did matter: it can still be
 
 The first hole could be closed by a write to the disk before each answer at a close, or by a second question when only one node is unheard. We found no such remedy for the second.
 A node that is paused or cut off just before a close therefore costs that close up to 2 s, as before. One that has been killed refuses the call at once.
+
+## What was done instead
+
+The 2 s now count from the first question that the node missed, and not from the close. A juror asks one as soon as a node is late, and a signer stops waiting once that has had its time (`witness/poll.go`).
+That is the old rule for a lost node, applied at a later moment, and a tester found no fault in it.
+
+**A pause just before a close still costs it over 2 s,** and so misses that target. To be silent for 2 s is what "out of reach" means. Any signer that goes on sooner passes over a node that the fault model counts as sound.
+These ways round it were thought through, and not built:
+
+| option | verdict |
+| --- | --- |
+| Four witnesses when four answer | The liar withholds the ledger from the fourth, and the bank falls back to three. To insist on four would stop five nodes that have lost a site |
+| Skip one node only if the round has all its banks | No receipt can then be missing, unless a bank has signed two claims, as after a strike or a lost state folder. The question also finds hidden orders and second closes, and each would need a new argument |

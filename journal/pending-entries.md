@@ -119,3 +119,4 @@ This was the plan. [The third copy](third-copy.md) and [stand-ins](stand-ins.md)
 **Time** (step 5). A round that is closing needs no putting off for its pending entries. `control/owed.go` should count only time that a bank lost before its commit.
 
 **Still outside the one rule.** The retirement in `rules.go` and `arePiecesSpare` compare counts with two or three themselves, for their exceptions. `fold/exposure.go` feeds the metric from each disk's own files, and should become the age of the oldest pending entry once the mark names its holders.
+[All three now ask `custody`](main-path-as-a-whole.md#the-size-of-the-code).

@@ -94,4 +94,3 @@ In a traced pause, the jury was asked after 0.25 s, answered 0.41 s later, and t
 - **A stalled disk is found after 2 to 3 s,** since only the probe of each second carries that news.
 - **Three nodes have no spare.** They wait 10 s for the mark `down`, and for a node that flaps they wait each time, because only that mark may let two disks do.
 - **The marks `slow` and `cramped` remain,** with their own rules. `fold/stuck.go` is needed only where there is no spare.
-- The seeded simulation has no pings, so it reaches the jury only by the probe of each second. The one with liars has the real transport.

@@ -93,7 +93,7 @@ On five real nodes, the script that showed the loss of a round still ends with a
 
 - **A receipt could rest on a sum that a strike could void.** A bank's entry is saved, but it misses the answer. A replica dies, and its spare copies the newest sum, which also has a pending entry.
   The spare signed for that, and the bank got its receipt. Two more disks then went, the pending entry was struck out, and the round could never publish. Stand-ins made this likely, since they bring a new replica within a second.
-  A sum now shows a saved entry only if all its entries are saved, as for a drain. Reading found it, and so did a tester, whose `TestNoReceiptRestsOnASumThatAStrikeCouldVoid` failed in five runs of eight before.
+  A sum now counts for a saved entry only if all its entries are saved, as for a drain. Reading found it, and so did a tester, whose `TestNoReceiptRestsOnASumThatAStrikeCouldVoid` failed in five runs of eight before.
 - **A result's sum that had no twin to link to was written with no check for room.** Only large rounds took that way before. A node with no room for one model then filled its disk, and was unfit for all.
 
 ## What stands in the way

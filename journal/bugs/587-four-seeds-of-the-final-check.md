@@ -18,4 +18,9 @@ A seed replays only at its commit, so `blobs/old_answers_test.go` has a test for
 
 ## The waits
 
-Seed 584000280 waits for a slow third disk, which steps 4 and 5 of [the main path](../pending-entries.md#what-comes-next) are to end. Seed 86018777 was not traced further. No test is expected to fail.
+Both seeds were run again on the rebuilt main path, just before commit 5949ff59. They draw the same kinds of fault there, at other moments.
+
+- Seed 584000280 still fails. Three nodes work, and one's disk takes seconds for each call. It is marked slow, but there is no spare, and two disks will do only while the third node is down. So its rounds take over two minutes each. With a spare, its shards would move.
+- Seed 86018777 passes, as do the two that deleted a copy. That shows little, and its old wait was never traced.
+
+No test is expected to fail.

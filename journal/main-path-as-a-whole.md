@@ -1,0 +1,79 @@
+# The main path as a whole
+
+## The problem
+
+[Pending entries](pending-entries.md), [the third copy](third-copy.md), [stand-ins](stand-ins.md), [short rounds](short-rounds.md), [shares by speed](shares-by-speed.md) and reverts were built side by side.
+Each had been tested alone. We then read them together, and ran new seeds and the whole suite on all of them.
+
+## What was found
+
+| what | how we knew | now |
+| --- | --- | --- |
+| **A loss.** A spare signed for a saved entry from a sum that a strike could void | Reading, and a tester's script | [Fixed](third-copy.md#two-more-found-when-the-pieces-were-reviewed-together) |
+| A linked sum's fallback skipped the check for room | A test on small disks | Fixed, in the same place |
+| A node that the ledger no longer lists put an empty record on its jury, and pinged that | Seed 88, once the simulation had pings | It leaves itself out |
+| With an external ledger, most nodes were lost. It took three jurors to mark them, and only two could. So no shard moved, and the status did not say why. In one seed a third node worked, but was quiet and so on no jury | Seeds 92000791, 94000273 and 1094000116 | Two are enough after the same 20 s. That never lets two disks do, since those clusters have five nodes or more. We first only taught the status this case, and the other two seeds showed that to be a patch |
+
+The loss had one cause: four places say what a disk has of an update, and only three had learnt that a sum with a pending entry may become void.
+They are the mark, the deletions, the drain and a replica's statement to a bank. The oracle checked the first three, and now checks the statements too.
+We have not seen that new check catch the old fault. It passed 87 seeds with the fault put back, so the two tests of the fix are what guards it.
+
+These pairs were read, and nothing was found:
+
+- **A share moves while an entry is pending or saved.** A former replica deletes nothing until the round retires, and fetches ask it too.
+- **A strike meets a mark, a close or a witness.** The first two share a guard with it. A witness looks for the entry in its view, or in the closed list, and never trusts its caller.
+- **A pushed entry waits behind a pending one.** Its pieces stay, since no sum with the pending one replaces any.
+- **A quiet node meets the rule for two disks.** Only the mark `down` changes the outlook.
+
+The first fix left a narrower case. A pushed entry becomes saved with no mark, when the pending one before it is struck out. A new replica could have signed for it just before, from the sum that the strike voids.
+So such a sum now counts only for entries that wait for a mark, since that mark saves the whole sum.
+
+## The simulation
+
+Every fifth seed now has pings, so it reaches the jury as real nodes do. Those seeds take about half as long again.
+
+| commit | main seeds, and the first | with key holders | with liars | failed |
+| --- | --- | --: | --: | --- |
+| dfc09839 | 1,800 from 91000101 | 300 | | none |
+| d5b86c8c, with pings | 900 from 92000101 | | 384 | 92000791 |
+| shortly before 5949ff59 | 2,500 from 93000101 | | | none |
+| 5949ff59 | 600 from 94000101 | 16 | | 94000273, 1094000116 |
+| just before 580517d6 | 900 from 96000101 | | | none |
+| 580517d6 | 2,000 from 97000101 | 500 | | none |
+| 9aff6b93 | 2,700 from 98000101 | 150 | 100 | none |
+
+All three failures were waits, and pass since 580517d6. The main seeds include those with several groups. No new seeds ran with differences or for the voters, and those with runs of pieces only among the liars.
+
+**That is not the 20,000 on one commit that we wanted.** A seed takes 0.45 core-seconds, and no function has more than a tenth of that. So `make simulate` needs about four core-hours, and we had four busy cores for one hour.
+
+## Fewer bytes in a busy round
+
+A checkpoint of k banks adds 0.5/k between nodes and 1.5/k on the disks, and a pushed piece adds 1 to both. So the measured 1.19 and 2.40 mean a checkpoint for about every five banks, and a twelfth of the pieces pushed.
+With a kill or a stampede, 1.32 and 2.54 mean about the same checkpoints, and a fifth of the pieces sent a third time. The targets are 1.3 and 2.4.
+
+[The trial](trials/checkpoints-by-the-line.patch) kept checkpoints twice as far apart while the line at a node's door was as long as its places, since banks then wait longer for that anyway.
+Six nodes and their banks shared three or four cores, and all banks of `standard` came at once. Each figure is one run, from the nodes' counts of bytes written.
+
+| banks | between nodes; written, without it | with it |
+| --- | --- | --- |
+| 48 | 1.13; 2.29 | 1.12; 2.29 |
+| 72, on links of 50 MB/s | 1.13; 2.48 | 1.20; 2.46 |
+
+It gained nothing that these runs can show, so it was left out. We did not count how often it applied. It needs a long line at all three nodes that may write a checkpoint, which 300 banks would give more often than 72.
+
+| other option | verdict, by argument |
+| --- | --- |
+| Always wait for eight banks, or 3 s | It saves about 0.1 written at the brief's rate, and adds up to 1 s to receipts whose 99th percentile is already near its target of 5 s |
+| The two replicas sign each checkpoint, and store only every third | They have the pieces anyway, so it would save 0.13 written and cost no time. But every rule takes a report to mean a file on that disk. This is the next step |
+
+## The size of the code
+
+**The main path has not become shorter.** Without tests, `ingest`, `copies`, `fold`, `blobs`, `control`, `rules`, `speed`, `peers`, `custody`, `quorum` and `remote` had 19,192 lines at commit c092c165, and have 22,095 at 5949ff59.
+`remote` grew by 1,107, `rules` by 620, `control` by 360 and `copies` by 346. Only `fold` and `peers` shrank. The review had hoped to delete 2,600 lines, and had counted nothing for strikes, short rounds, shares or reverts.
+A search for code that only tests call found four small functions.
+
+The mark, a bank's receipt, the publication, the retirement, the drain, the deletions and the metric all ask `custody` now. The metric was to become the age of the oldest pending entry.
+It stays as it is, since that would no longer show a disk that has lost a saved one. `peers.First` and the bank's polls run on `quorum`. `peers.All` asks every node at once and has no second calls, so it stays too.
+
+What could still go is each a mechanism with tests of its own: `fold/stuck.go` once three nodes need no other remedy, the mark `slow` beside `quiet`, and the bank's second way of adding up the disks' answers.
+Together they are under 1,000 lines.
