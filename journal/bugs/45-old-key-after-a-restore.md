@@ -27,7 +27,7 @@ So a node also knows of an override, and of a restore after which it lost its di
 
 ## With an existing etcd
 
-The terms of [an existing etcd](../../docs/operations.md#an-existing-etcd-cluster) are its own. A node that had an empty or old disk between the restore and the order had only the ledger's records to go by.
+The terms of [an existing etcd](../../docs/deployment.md#an-existing-etcd-cluster) are its own. A node that had an empty or old disk between the restore and the order had only the ledger's records to go by.
 A lying node forged those, and the two then named the backup's key to a bank.
 
 With such an etcd, a node that starts now names no key until two others have told it the first round of the last restore that they know of. It goes by the higher of the two lowest answers, so one lie can neither hide a restore nor,

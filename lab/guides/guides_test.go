@@ -32,8 +32,7 @@ func TestRestore(t *testing.T) {
 	f.renew()
 	f.roundsGoOn()
 
-	// A Python test follows the steps for banks that trained from different results, which end in a submit.
-	g := follow(t, "administration.md", "Restore", "sealedsum submit")
+	g := follow(t, "administration.md", "Restore")
 	g.says("Switch off what is left of the old cluster, for good")
 	f.run(g.command("sealedsum restore --rehearse"), "/backups/federation", "backup")
 	f.roundsGoOn()

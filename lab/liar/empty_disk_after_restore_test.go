@@ -86,7 +86,7 @@ func TestWithAnExistingEtcdTwoEmptyDisksOfThreeNameNoKeyUntilOneIsVouchedFor(t *
 			}
 		}
 	}
-	must.Do(os.Remove(filepath.Join(v.Nodes()[1].DataDir, "knows-of-no-restore"))) // as docs/operations.md says
+	must.Do(os.Remove(filepath.Join(v.Nodes()[1].DataDir, "knows-of-no-restore"))) // as docs/deployment.md says
 	must.Do(v.WaitReady(v.ctx))
 	v.play(1)
 }

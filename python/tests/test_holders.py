@@ -91,7 +91,7 @@ def test_after_a_restore_no_sum_mixes_banks_that_trained_from_different_rounds(t
 
 
 def test_after_a_restore_banks_of_which_no_side_is_a_quorum_agree_on_one_model(tmp_path: Path) -> None:
-    """It follows docs/administration.md, and one bank has already signed an update for the next round."""
+    """It follows docs/recovery.md, and one bank has already signed an update for the next round."""
     initial = {"base": np.zeros(27, np.float32)}
     options = Options(shared=None, clip=False, max_lag=0, wait=PATIENCE_S, optimizer=None)
 

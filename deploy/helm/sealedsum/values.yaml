@@ -1,5 +1,5 @@
 # Each part is installed if its kit is set, to the name of a secret that has the kit's files.
-# docs/operations.md has the steps.
+# docs/deployment.md has the steps.
 
 image:
   registry: localhost

@@ -49,7 +49,7 @@ type clusterFile struct {
 	// External keeps the ledger in an existing etcd, so that the nodes run none. No gain was measured. It is off
 	// because keeping that etcd safe is then the operator's job, and two nodes of three do not go on by themselves
 	// after a restart. Set it if you already run an etcd that only the nodes will use. journal/cost-of-the-mends.md has
-	// that cost, and journal/fault-campaigns.md its tests. No entry covers the choice itself: see docs/operations.md.
+	// that cost, and journal/fault-campaigns.md its tests. No entry covers the choice itself: see docs/deployment.md.
 	External kit.ExternalLedger `toml:"external_ledger"`
 
 	dir        string
