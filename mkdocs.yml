@@ -31,41 +31,23 @@ nav:
       - Setting up: docs/operations.md
       - Sizing: docs/sizing.md
       - Certificates and keys: docs/credentials.md
-      - An HSM, and your own CA: docs/own-ca.md
       - Administration: docs/administration.md
+      - Monitoring: docs/monitoring.md
       - Undoing a bad round: docs/undo.md
       - Several models: docs/models.md
       - Key holders: docs/holders.md
-      - Monitoring: docs/monitoring.md
-      - The audit log: docs/audit-log.md
-      - Runbook: docs/runbook.md
-  - Performance:
-      - Figures: docs/performance.md
-      - Against FLARE: docs/flare-comparison.md
-      - Against Flower: docs/flower-comparison.md
-  - Developing:
-      - Architecture and glossary: docs/architecture.md
-      - Contributing: CONTRIBUTING.md
-      - Making a release: docs/releasing.md
-      - The journal of decisions: journal/README.md
-      - The lab:
-          - Workloads: docs/workloads.md
-          - The tests of each promise: lab/promises/tests.md
-          - Every promise, by its id: lab/promises/promises.md
-          - Checking them from outside: lab/promises/README.md
+      - An HSM, and your own CA: docs/own-ca.md
   - Reference:
-      - The cluster file: docs/cluster-file.md
-      - Metrics: docs/metrics.md
-      - Versions: docs/compatibility.md
-      - Timeouts: docs/failures.md
-      - A node's limits: docs/limits.md
-      - What is deleted: docs/deletions.md
-      - Cryptography: docs/cryptography.md
-      - Formats and protocol:
-          - Kits: docs/kits.md
-          - Protocol: docs/protocol.md
-          - Ciphertexts: docs/ciphertexts.md
-          - OpenAPI: source/docs/openapi.yaml.md
+      - For operators:
+          - Runbook: docs/runbook.md
+          - The cluster file: docs/cluster-file.md
+          - Deployment options: docs/deployment.md
+          - Administration in detail: docs/administration-details.md
+          - Recovery in detail: docs/recovery.md
+          - The audit log: docs/audit-log.md
+          - Metrics: docs/metrics.md
+          - A node's limits: docs/limits.md
+          - Versions: docs/compatibility.md
       - Python:
           - python/sealedsum.md
           - python/sealedsum.torch.md
@@ -81,6 +63,28 @@ nav:
           - commands/sealedsum-holder.md
           - commands/sealedsum-migrate.md
           - commands/sealedsum-lab.md
+  - Specifications:
+      - Architecture and glossary: docs/architecture.md
+      - Timeouts: docs/failures.md
+      - What is deleted: docs/deletions.md
+      - Cryptography: docs/cryptography.md
+      - Kits: docs/kits.md
+      - Protocol: docs/protocol.md
+      - Ciphertexts: docs/ciphertexts.md
+      - OpenAPI: source/docs/openapi.yaml.md
+  - Performance:
+      - Figures: docs/performance.md
+      - Against FLARE: docs/flare-comparison.md
+      - Against Flower: docs/flower-comparison.md
+  - Developing:
+      - Contributing: CONTRIBUTING.md
+      - Making a release: docs/releasing.md
+      - The journal of decisions: journal/README.md
+      - The lab:
+          - Workloads: docs/workloads.md
+          - The tests of each promise: lab/promises/tests.md
+          - Every promise, by its id: lab/promises/promises.md
+          - Checking them from outside: lab/promises/README.md
 
 # A broken link or anchor, or a page that is missing from the navigation, fails the build.
 strict: true
