@@ -37,7 +37,8 @@ The door now also shuts while goroutines have been waiting at three looks in a r
 | The meter's busyness | It takes 4 s to say anything, and most of the memory has been touched by then |
 | **Goroutines that wait at every look** | One pause opens the door, so a processor with time to spare is never kept from work |
 
-We have not run it on separate machines. There the network may be full before the node's own threads are, and this rule then does nothing.
+With that rule, 10,000 banks on fifteen separate machines left them 20 to 37% idle behind shut doors. We do not know how much of that the rule caused. But the stragglers' pieces kept the memory in use, and the node looks at its goroutines mostly while it works.
+So the processor no longer counts as full while the machine's cores are over 8% idle.
 
 ## What stands in the way
 
@@ -99,7 +100,7 @@ The second rounds of the first row ran out of time, so those runs checked no sum
 The disk's worst overload had 49, 88 and 75% of the best of its series.
 
 **Starved nodes take the uploads, and are late with the receipts.** In another run at 5x, 138 banks had an entry within 20 s. But only 6 had a receipt within 15 s, and 89 within 20. So the count depends on whether one checkpoint ends just before the deadline or just after it.
-The door sees pieces and reads, and not the entries that wait to be saved, so new uploads take the processor from the checkpoint. The next thing to try is to shut it while the oldest pending entry is overdue. With doors that do not keep pace, those counts were 144, 16 and 116 in one run.
+The door sees pieces and reads, and not the entries that wait to be saved, so new uploads take the processor from the checkpoint. A door that shut at 24 pending entries gave earlier receipts, but no more: 74 and 91 within 20 s. With doors that do not keep pace, those counts were 144, 16 and 116 in one run.
 
 Narrow links ran at 1x on a busy machine, where 57 updates would fit. They gave 4, 9 and 6 receipts within 30 s, although about 16 banks had an entry in the last two runs. Routers' queues of 1 s in place of 50 ms gave 14, so lost packets are part of the cause.
 To hold each checkpoint back until the last one was saved gave 6.

@@ -1,0 +1,41 @@
+package host
+
+import (
+	"io/fs"
+	"runtime"
+	"sync"
+	"time"
+)
+
+const (
+	// A machine that is idle for less than leastIdlePart has no more to give.
+	leastIdlePart = 0.08
+	// The kernel counts in hundredths of a second, so a shorter span would be too coarse.
+	leisureSpan = 500 * time.Millisecond
+)
+
+// Leisure tells whether a machine's cores have time to spare. Goroutines may wait even then, since a host stalls
+// them, or the network's work comes in bursts (journal/half-a-byte.md).
+type Leisure struct {
+	root fs.FS
+
+	mu      sync.Mutex
+	last    processorTime
+	readAt  time.Time
+	hasSome bool
+}
+
+// NewLeisure reads /proc under root.
+func NewLeisure(root fs.FS) *Leisure { return &Leisure{root: root} }
+
+// HasSome is false if it cannot tell, as on a machine with more cores than the node may use.
+func (l *Leisure) HasSome() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if time.Since(l.readAt) >= leisureSpan {
+		now := readMachineTime(l.root, runtime.GOMAXPROCS(0))
+		l.hasSome = now.total > l.last.total && now.busySince(l.last) < 1-leastIdlePart
+		l.last, l.readAt = now, time.Now()
+	}
+	return l.hasSome
+}
