@@ -54,7 +54,8 @@ class Deployment(ExitStack):
                 kit.name, "flower-supernode", *flags, f'--node-config=bank={bank} sealedsum-kit="{kit}"'
             )
 
-    def run_app(self, port: int, app: Path = Path(__file__).parent) -> None:
+    def run_app(self, port: int, app: Path | None = None) -> None:
+        app = app or Path(__file__).parent
         (self.home / "cli").mkdir()
         connection = f'[superlink.example]\naddress = "{HOST}:{port}"\ninsecure = true\n'
         (self.home / "cli/config.toml").write_text(connection)
