@@ -79,6 +79,12 @@ These scripts are not part of the project. Changes of the product had made some 
 - One script waited for failed reads to be logged as damage, which they no longer are. It counts the reads' errors.
 - One needs an update that has its receipt and is on only two disks, in order to look at a metric. No such state exists any more, so it cannot run.
 
+## Narrow links
+
+One script shows its bug again. In it, 24 banks of a million values begin at once, each node takes copies at 0.5 MB/s, and the deadline is 30 s.
+Commit 99198333 had all 24 in after 36 s, in one run. Commits f2b767f6 and a2631b48 closed at 60 s, which is as long as a close can be put off, and left out 5 and 6 banks.
+A round of that size now always pushes its third copies, however narrow the links are. That choice should follow the links' measured speed too.
+
 ## Not tried
 
 Key holders and differences with two lost disks, a large round, power cuts, and reverts under random faults.

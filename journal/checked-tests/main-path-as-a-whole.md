@@ -9,3 +9,9 @@ These changed with [the review](../main-path-as-a-whole.md).
 | `lab/simulation`: the oracle | It also checks what a replica signs of a saved entry | It is stricter |
 | `blobs`: `TestASumWithAPendingEntryShowsNoSavedOne`, from the same review | It became `TestASumWithAPendingEntryCountsOnlyForThoseThatWaitForAMark` | It has one more case |
 | `status`: `TestTwoNodesThatAreTooFewToMarkTheRestSayThatTheRoundHasNoThirdDisk`, from the same review | It was removed with its code | Two nodes now mark the rest, which `TestWithAnExternalLedgerTwoNodesMarkFiveThatHaveGoneAndOneMarksNone` checks |
+
+## The verdict
+
+A model that wrote none of these changes has read them. They are as strict as before, or stricter.
+
+No list has one more change: `TestOneOfThousandsAsksSeldomWhileEveryNodeRefusesItsWait` allows 19 calls in place of 14, since the longest pause is now 8 s and not 16.
