@@ -38,6 +38,10 @@ nav:
       - Key holders: docs/holders.md
       - An HSM, and your own CA: docs/own-ca.md
   - Reference:
+      - For banks:
+          - Training in detail: docs/training-details.md
+          - Differences in detail: docs/differences-details.md
+          - Statistics in detail: docs/statistics-details.md
       - For operators:
           - Runbook: docs/runbook.md
           - The cluster file: docs/cluster-file.md
@@ -48,21 +52,6 @@ nav:
           - Metrics: docs/metrics.md
           - A node's limits: docs/limits.md
           - Versions: docs/compatibility.md
-      - Training in detail: docs/training-details.md
-      - Differences in detail: docs/differences-details.md
-      - Statistics in detail: docs/statistics-details.md
-      - The cluster file: docs/cluster-file.md
-      - Metrics: docs/metrics.md
-      - Versions: docs/compatibility.md
-      - Timeouts: docs/failures.md
-      - A node's limits: docs/limits.md
-      - What is deleted: docs/deletions.md
-      - Cryptography: docs/cryptography.md
-      - Formats and protocol:
-          - Kits: docs/kits.md
-          - Protocol: docs/protocol.md
-          - Ciphertexts: docs/ciphertexts.md
-          - OpenAPI: source/docs/openapi.yaml.md
       - Python:
           - python/sealedsum.md
           - python/sealedsum.torch.md
