@@ -64,6 +64,10 @@ func TestTheAuditLogsAccountForARound(t *testing.T) {
 	}
 	want(c.OperatorKit(), "download", auditlog.OK, 1)
 	want(c.OperatorKit(), "backup", auditlog.OK, 0)
+	must.Do(clustertest.Bank(t, c, 1).Decline(ctx, 1))
+	awaitAudit(t, "a decline that names nobody", func(l auditlog.Line) bool {
+		return l.Action == "decline" && l.Outcome == auditlog.OK && l.Caller+l.Serial+l.Address == ""
+	}, nodes...)
 
 	bank := must.Get(kit.Open(c.BankKit(0)))
 	conn := api.Dial(nodes[0].URL, bank.Credentials.ClientTLS(nodes[0].Name), nil)

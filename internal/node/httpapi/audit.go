@@ -83,5 +83,9 @@ func (s *Server) auditLine(c *call) auditlog.Line {
 	if n, err := strconv.ParseUint(c.PathValue("round"), 10, 63); err == nil {
 		line.Round = round.Number(n)
 	}
+	if c.isUnnamed {
+		line.Action, line.Address = "decline", ""
+		return line
+	}
 	return line.By(caller)
 }

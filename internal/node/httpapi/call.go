@@ -48,6 +48,8 @@ type call struct {
 	leases []*admission.Lease
 	// audit has what only the handler can tell the audit log.
 	audit auditlog.Line
+	// isUnnamed keeps the caller out of that log, since operators learn only how many banks decline a round.
+	isUnnamed bool
 }
 
 func (c *call) bank() round.Bank { return round.Bank(c.caller.Name) }
