@@ -59,7 +59,7 @@ func buildWithProtocol(t *testing.T, name string, protocol int) string {
 
 // beforeAnyRelease is a commit that speaks the first release's protocol. Until that release,
 // a commit that changes the protocol on purpose is followed by one that moves this.
-const beforeAnyRelease = "3688634b"
+const beforeAnyRelease = "a2631b48"
 
 func git(args ...string) *exec.Cmd {
 	return exec.Command("git", append([]string{"-C", root}, args...)...)

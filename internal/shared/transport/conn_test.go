@@ -116,12 +116,12 @@ func TestAReaderThatWaitsForABatchGetsWhatLittleArrives(t *testing.T) {
 	must.Get(sender.Write([]byte("a")))
 	must.Get(socket.Read(make([]byte, batchBytes)))
 	for _, room := range []int{100, batchBytes, batchBytes} {
-		time.AfterFunc(batchPatience/10, func() { sender.Write([]byte("a")) })
+		time.AfterFunc(25*time.Millisecond, func() { sender.Write([]byte("a")) })
 		if n, err := socket.Read(make([]byte, room)); n != 1 {
 			t.Fatalf("a read of up to %d bytes got %d: %v", room, n, err)
 		}
 	}
-	time.AfterFunc(batchPatience/10, func() { sender.Close() })
+	time.AfterFunc(25*time.Millisecond, func() { sender.Close() })
 	if _, err := socket.Read(make([]byte, batchBytes)); err != io.EOF {
 		t.Errorf("the end of the connection gave %v", err)
 	}
