@@ -42,6 +42,7 @@ nav:
           - Training in detail: docs/training-details.md
           - Differences in detail: docs/differences-details.md
           - Statistics in detail: docs/statistics-details.md
+          - Trees in detail: docs/trees-details.md
       - For operators:
           - Runbook: docs/runbook.md
           - The cluster file: docs/cluster-file.md
