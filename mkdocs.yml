@@ -53,6 +53,7 @@ nav:
           - Metrics: docs/metrics.md
           - A node's limits: docs/limits.md
           - Versions: docs/compatibility.md
+          - Upgrading from earlier builds: docs/upgrading.md
       - Python:
           - python/sealedsum.md
           - python/sealedsum.torch.md
