@@ -2,6 +2,7 @@ package etcdconn
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -36,7 +37,8 @@ func (c *Conn) repeatIfLate(
 	kind, answered := first.ProtoReflect().Type(), make(chan proto.Message, 1)
 	defer time.AfterFunc(late.after, func() {
 		c.probeNow.Raise()
-		if second := kind.New().Interface(); invoke(ctx, method, request, second, cc, opts...) == nil {
+		second, unshared := kind.New().Interface(), slices.DeleteFunc(slices.Clone(opts), isWrittenTo)
+		if invoke(ctx, method, request, second, cc, unshared...) == nil {
 			answered <- second
 			cancel()
 		}
@@ -49,4 +51,13 @@ func (c *Conn) repeatIfLate(
 	proto.Reset(first)
 	proto.Merge(first, <-answered)
 	return nil
+}
+
+// isWrittenTo reports whether a call leaves something in an option when it ends. Two calls cannot share such a one.
+func isWrittenTo(option grpc.CallOption) bool {
+	switch option.(type) {
+	case grpc.PeerCallOption, grpc.HeaderCallOption, grpc.TrailerCallOption:
+		return true
+	}
+	return false
 }
