@@ -100,3 +100,4 @@ A test that was wrong may be replaced only by one as strict, and somebody else m
 - [Changed tests: new authorities by letter](authorities-by-letter.md)
 - [Changed tests: lost publications and late sums](lost-publications.md)
 - [Changed tests: the main path as a whole](main-path-as-a-whole.md)
+- [Changed tests: the fault workloads](fault-workloads.md)
