@@ -224,8 +224,9 @@ func TestLiars(t *testing.T) {
 // TestLiarsWithPlots runs the seeds in which two nodes make up rounds.
 func TestLiarsWithPlots(t *testing.T) {
 	t.Parallel()
-	seeds, counts := seedsOfLiars(liars.FirstPlotSeed+*first, *liarSeeds/4, ""), map[string]int{}
-	runLiars(t, liarsBinary(t), "", seeds, func(o liars.Outcome) bool {
+	const madeUp = "a round is made up"
+	binary, counts := liarsBinary(t), map[string]int{}
+	judge := func(o liars.Outcome) bool {
 		if o.Violation != "" {
 			t.Errorf("seed %d: %s\nto see why: go test ./lab/simulation -v -run TestLiarsReplay -first %d -replay %016x",
 				o.Seed, o.Violation, o.Seed, o.Trace)
@@ -234,8 +235,16 @@ func TestLiarsWithPlots(t *testing.T) {
 			counts[kind] += n
 		}
 		return true
-	})
-	for _, kind := range []string{"a round is made up", "checked: a header of shares"} {
+	}
+	from, count := liars.FirstPlotSeed+*first, *liarSeeds/4
+	runLiars(t, binary, "", seedsOfLiars(from, count, ""), judge)
+	// Only about one seed in fifty gets that far, and any change to the calls makes it another.
+	if counts[madeUp] == 0 && *liarSeeds >= 40 {
+		runLiars(t, binary, "", seedsOfLiars(from+count, 500, ""), func(o liars.Outcome) bool {
+			return judge(o) && counts[madeUp] == 0
+		})
+	}
+	for _, kind := range []string{madeUp, "checked: a header of shares"} {
 		if counts[kind] == 0 && *liarSeeds >= 40 {
 			t.Errorf("no run has %q", kind)
 		}
