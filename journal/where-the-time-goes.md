@@ -158,3 +158,111 @@ The saturated leader answered slowly, so nodes refused banks as `unavailable`, a
 
 **A billion parameters** closed after 156 s, where the links allow about 131 s. The nodes were 10 to 40% idle at the peak, and 60% in the last 30 s, so the banks did not keep their links full.
 That run has no report, because its generators had 16 GB each and ran out of memory in the download.
+
+## 10,000 banks, after the collapse was mended
+
+Each row is one round on other machines. Its limit is counted as above, from what plain TCP cost on those machines.
+
+| commit | what had changed | TCP, core-s a GB | limit, s | published, s | banks in | added wait, slowest 1% | nodes' core-s a GB |
+| --- | --- | --: | --: | --: | --: | --: | --: |
+| d5b86c8c | | 2.9 | | 324 | 9,094 | | |
+| 6657f224 | a confirmation no longer lists its whole group; waiting banks back off | 3.9 | 103 | 326 | 9,114 | 219.5 | 22.0 |
+| a848992b | a bank of a crowd expects slow answers, and abandons no handshake | 3.2 | 87 | 229 | 10,000 | 104.0 | 11.5 |
+
+The second run had 173,772 unfinished handshakes, and the third under 5,000. This is the third. Its target is 35 s.
+
+| seconds from the opening until | half | 90% | the last | long tail |
+| --- | --: | --: | --: | --: |
+| banks had the key | 87.8 | 163.5 | 222.6 | 59.1 |
+| banks had sent their last byte | 117.9 | 194.9 | 223.6 | 28.7 |
+| banks had a receipt | 120.3 | 198.8 | 226.5 | 27.7 |
+| banks had the manifest | 232.4 | 235.0 | 251.2 | 16.2 |
+| banks had the result | 249.7 | 252.3 | 260.8 | 8.6 |
+| nodes had taken 95% of their bytes | 207.9 | 208.9 | 209.9 | 1.0 |
+| nodes had written 95% of theirs | 208.4 | 210.4 | 210.9 | 0.5 |
+| nodes had served 95% of the result | 250.4 | 252.4 | 253.4 | 1.0 |
+
+| a bank's wait in seconds | typical | slowest 1% |
+| --- | --: | --: |
+| receipt | 43.5 | 142.5 |
+| added | 99.5 | 104.0 |
+
+| until 199 s | computing | its system calls | carrying packets | on disk | taken by the host | idle | banks queued for | GB in; out; written; read, in the round |
+| --- | --: | --: | --: | --: | --: | --: | --: | --: |
+| node-1 | 21% | 9% | 37% | 2% | 6% | 24% | processor 94% | 17.0; 17.4; 18.4; 2.1 |
+| node-2 | 20% | 10% | 39% | 2% | 9% | 21% | memory 12%, processor 83% | 24.8; 24.8; 26.1; 3.2 |
+| node-3 | 16% | 9% | 24% | 2% | 29% | 20% | link 6%, processor 83% | 18.2; 16.9; 19.5; 1.1 |
+| node-4 | 20% | 10% | 37% | 2% | 9% | 22% | processor 93% | 20.7; 19.2; 22.5; 2.1 |
+| node-5 | 19% | 9% | 37% | 2% | 7% | 27% | processor 83% | 20.6; 21.1; 22.1; 2.8 |
+| node-6 | 14% | 7% | 32% | 2% | 12% | 32% | link 2%, processor 72% | 23.7; 20.3; 25.3; 1.6 |
+| node-7 | 17% | 9% | 41% | 2% | 11% | 21% | processor 92% | 27.9; 22.0; 30.0; 1.8 |
+| node-8 | 17% | 8% | 41% | 2% | 9% | 23% | link 1%, processor 89% | 30.4; 24.4; 33.0; 2.9 |
+| node-9 | 14% | 7% | 30% | 2% | 10% | 37% | link 1%, processor 67% | 20.3; 18.9; 21.9; 1.7 |
+| node-10 | 14% | 7% | 24% | 2% | 20% | 33% | link 3%, processor 76% | 14.8; 16.1; 15.6; 2.1 |
+| node-11 | 18% | 8% | 36% | 2% | 6% | 29% | processor 94% | 20.4; 21.8; 21.8; 2.6 |
+| node-12 | 16% | 8% | 39% | 2% | 9% | 25% | link 1%, processor 93% | 34.1; 23.0; 36.9; 2.0 |
+| node-13 | 17% | 8% | 39% | 2% | 8% | 27% | link 1%, processor 94% | 26.3; 22.9; 28.1; 2.0 |
+| node-14 | 18% | 9% | 41% | 2% | 11% | 21% | processor 94% | 26.9; 22.3; 28.8; 2.6 |
+| node-15 | 17% | 9% | 40% | 2% | 11% | 21% | link 1%, memory 10%, processor 84% | 34.2; 24.6; 36.5; 2.3 |
+
+10000 banks were in, and 0 left out. For each byte uploaded, 1.13 went between nodes, 2.29 were written and 0.20 read. The nodes spent 11.5 core-seconds on a GB.
+
+**The machines were busy carrying packets.** The last banks were last because they queued at the doors, for 12 s typically and 95 s in the slowest 1%. The download of 100 GB then took 20 s.
+
+We took the idle quarter behind shut doors for a door that is too careful, and that was probably wrong. A flood of plain TCP also leaves such machines 12 to 45% idle, at about 200 MB/s each way,
+and on six nodes a door with four times the bytes under way was slower (below). We did not try that door with 10,000 banks.
+
+## Six nodes again (commit a2631b48)
+
+Plain TCP cost these machines 2.9 core-seconds a GB, and their hosts took a sixth of their time. The limit is 70 s. First all 300 banks began at once, to measure what the six can carry. Each row is one run, in this order.
+
+| | published, s | MB/s | between nodes; written; read | nodes' core-s a GB | most resident, GB |
+| --- | --: | --: | --: | --: | --: |
+| a2631b48 | 140.1 | 433 | 1.20; 2.36; 0.41 | 8.7 | 3.6 |
+| the same with [four times the bytes under way](trials/more-bytes-under-way.patch) | 157.2 | 383 | 1.29; 2.41; 1.07 | 10.3 | 2.5 |
+| c092c165 | 226.8 | 266 | 1.96; 3.09; 2.16 | 14.0 | 0.9 |
+
+So the six carry **1.63 times** what they did, where the aim was twice, and take twice the limit's time. They use the memory that is free for pieces that wait.
+
+Then Harrowgate ran for two rounds. The healthy one took **182.8 s**, which is worse than the 157.3 s of commit 43a2d28a on other machines.
+
+| seconds from the opening until | half | 90% | the last | long tail |
+| --- | --: | --: | --: | --: |
+| banks had the key | 67.7 | 132.3 | 168.6 | 36.3 |
+| banks had sent their last byte | 86.4 | 157.4 | 174.5 | 17.1 |
+| banks had a receipt | 89.1 | 165.0 | 176.1 | 11.1 |
+| banks had the manifest | 176.4 | 176.6 | 176.8 | 0.2 |
+| banks had the result | 182.4 | 182.7 | 182.8 | 0.1 |
+| nodes had taken 95% of their bytes | 156.4 | 160.9 | 160.9 | 0.0 |
+| nodes had written 95% of theirs | 158.4 | 163.4 | 163.4 | 0.0 |
+| nodes had served 95% of the result | 182.4 | 182.4 | 182.4 | 0.0 |
+
+| a bank's wait in seconds | typical | slowest 1% |
+| --- | --: | --: |
+| receipt | 24.1 | 68.4 |
+| added | 31.7 | 32.1 |
+
+| until 165 s | computing | its system calls | carrying packets | on disk | taken by the host | idle | banks queued for | GB in; out; written; read, in the round |
+| --- | --: | --: | --: | --: | --: | --: | --: | --: |
+| node-1 | 21% | 11% | 38% | 2% | 14% | 14% | memory 24%, processor 63% | 20.3; 15.5; 22.3; 4.9 |
+| node-2 | 20% | 11% | 36% | 3% | 14% | 17% | processor 54% | 22.9; 16.4; 25.6; 8.1 |
+| node-3 | 19% | 10% | 32% | 3% | 15% | 20% | link 2%, processor 53% | 22.0; 15.4; 24.8; 7.7 |
+| node-4 | 21% | 11% | 35% | 3% | 13% | 19% | link 3%, memory 6%, processor 55% | 18.1; 14.8; 20.1; 4.6 |
+| node-5 | 20% | 10% | 34% | 3% | 22% | 10% | memory 47%, processor 47% | 26.8; 12.0; 29.8; 6.7 |
+| node-6 | 18% | 10% | 33% | 3% | 22% | 14% | memory 58%, processor 34% | 24.5; 12.3; 26.3; 6.8 |
+
+290 banks were in, and 0 left out. For each byte uploaded, 1.29 went between nodes, 2.56 were written and 0.67 read. The nodes spent 11.3 core-seconds on a GB.
+
+With the busiest node killed for 60 s, the second round took 170.7 s, with an added wait of 19.7 s and nobody left out. It spent 9.6 core-seconds a GB, and sent 1.17 bytes between nodes and wrote 2.39 for each uploaded.
+
+**The machines were busy, and the last banks waited at the door.** The banks offer 480 MB/s, and these six carry 433 at best, so a queue builds and the close is put off for it.
+The first round was worse than the one with a kill. It began with equal shares, and the two nodes that lost most to their hosts took the most bytes, and ran short of memory.
+Shares now move at most three times in a round, which may be too seldom for a first one. We did not separate that from the difference between machines.
+The download took 6.0 s for nearly every bank. Taking turns has made it even, and no quicker.
+
+## What stands in the way
+
+- **The bytes on the links.** An uploaded byte crosses a node's link 3.4 times, and carrying it takes over a third of these machines' time. The node's own work takes less than a third.
+  Only fewer bytes can double c092c165 here, such as a bank that sends to both replicas itself, which doubles its own upload.
+- **The download** needs about 6 s on six nodes, against about 2 s for its bytes. That leaves 2 s of the target of 8 s.
+- **The first round knows no speeds.** Nodes could measure theirs before it.
