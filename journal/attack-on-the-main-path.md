@@ -81,9 +81,13 @@ These scripts are not part of the project. Changes of the product had made some 
 
 ## Narrow links
 
-One script shows its bug again. In it, 24 banks of a million values begin at once, each node takes copies at 0.5 MB/s, and the deadline is 30 s.
+One script showed its bug again. In it, 24 banks of a million values begin at once, each node takes copies at 0.5 MB/s, and the deadline is 30 s.
 Commit 99198333 had all 24 in after 36 s, in one run. Commits f2b767f6 and a2631b48 closed at 60 s, which is as long as a close can be put off, and left out 5 and 6 banks.
-A round of that size now always pushes its third copies, however narrow the links are. That choice should follow the links' measured speed too.
+A round of that size always pushed its third copies, however narrow the links were.
+
+A round now counts as small only if its bytes would pass within the deadline, at the best rate that a copy has lately had. All 24 were then in after 38 and 41 s, in two runs.
+The best rate is what a busy processor changes least, and a deadline counts as at least 30 s. So a round of 10 MB is still pushed unless no copy has reached 0.33 MB/s.
+A limit of 32 MiB in place of 128 also passed, but would have slowed the rounds of boosted trees on good links.
 
 ## Not tried
 

@@ -19,7 +19,7 @@ The brief's rate and 2 s between checkpoints give k = 5, and so 1.1 and 2.3. Pus
 **Pieces, when that is cheap.** The first replica sends the piece from memory to both others, and the bank gets three acks. A claim with three current acks from the
 named replicas of every shard needs no mark. It is saved at its commit, or as soon as the entries before it are. A standby that has every piece adds them up itself, so all three replicas have the result just after the close.
 
-`ingest/uploads.go` pushes if the group's whole round is at most 128 MiB, counting 256 KiB more for each bank, if the round is large, or if fewer than four banks have been heard within 5 s.
+`ingest/uploads.go` pushes if the group's whole round is at most 128 MiB, counting 256 KiB more for each bank, and [its links are not narrow](attack-on-the-main-path.md#narrow-links). It also does if the round is large, or if fewer than four banks have been heard within 5 s.
 It counts banks and not bytes, because that shows a rush within its first second. Once a node has left one piece of an upload to a sum, it leaves all the rest.
 
 **A sum, otherwise.** A pending entry is itself the request for a checkpoint. The two replicas store and report their sum, the standby copies and reports it, and the node that wrote the checkpoint moves the mark from those reports alone.

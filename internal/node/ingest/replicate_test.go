@@ -139,6 +139,27 @@ func TestPiecesArePushedToTheThirdReplicaInASmallRoundAndWhileFewBanksSend(t *te
 	}
 }
 
+func TestASmallRoundIsLeftToSumsIfItsLinksAreTooNarrowForItsDeadline(t *testing.T) {
+	// The deadline is an hour, and one copy has been timed. The round's own are too small to show a rate.
+	for roundTakes, want := range map[time.Duration]int{50 * time.Minute: 3, 70 * time.Minute: 2} {
+		withCluster(t, func(x *cluster) {
+			x.a.PushBytes = 1 << 40
+			r := x.state().Rounds[1]
+			const copyBytes = 256 << 10
+			_, transfer := x.a.Pace.Begin(x.Context(), x.b.self, copyBytes, minLate)
+			time.Sleep(roundTakes / time.Duration(int64(r.Banks)*r.Params.WholeUpdateBytes()) * copyBytes)
+			transfer.End(nil)
+			var acks int
+			for bank := range busyBanks {
+				acks = len(must.Get(x.upload(bank).sendTo(x.a)))
+			}
+			if acks != want {
+				x.Errorf("on links that need %s for the round, a piece has %d acks, want %d", roundTakes, acks, want)
+			}
+		})
+	}
+}
+
 func TestOnlyThreeAcksSaveAnEntryAtItsCommit(t *testing.T) {
 	withCluster(t, func(x *cluster) {
 		x.a.PushBytes = 1 << 40

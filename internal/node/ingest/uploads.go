@@ -12,11 +12,14 @@ import (
 // entry at the commit. Or one sum takes many updates there together, for a fraction of the bytes and a longer wait.
 // journal/third-copy.md has the measurements.
 const (
-	// UsualPushBytes is the size of a group's round up to which its pieces are always pushed.
+	// UsualPushBytes is the size of a group's round up to which its pieces are pushed, unless the links are narrow.
 	UsualPushBytes = 128 << 20
+	// They are narrow if the round would outlast its deadline even at the best rate that a copy has lately had.
+	// A short deadline counts as narrowAfter, so that a busy processor does not pass for a narrow link.
+	narrowAfter = 30 * time.Second
 	// bankBytes is what a bank's requests and syncs cost, as so many more bytes.
 	bankBytes = 256 << 10
-	// In a larger round, a node that has heard from busyBanks within busyWithin leaves the third copy to a sum.
+	// In any other round, a node that has heard from busyBanks within busyWithin leaves the third copy to a sum.
 	// A checkpoint costs about as much as three pushed updates.
 	busyBanks, busyWithin = 4, 5 * time.Second
 	// arrivingWithin outlasts the time between two checks of a piece that is on its way in.
@@ -71,6 +74,7 @@ func (s *Service) pushesThird(r *round.Round, bank round.Bank) bool {
 	if isLarge := s.Blobs.IsLarge(r); isLarge || r.Phase != round.Open || s.PushBytes < 0 {
 		return isLarge
 	}
-	isSmall := int64(r.Banks/len(r.Groups))*(r.Params.WholeUpdateBytes()+bankBytes) <= s.PushBytes
-	return isSmall || !s.uploads.hear(r.Number, bank)
+	banks, each := int64(r.Banks/len(r.Groups)), r.Params.WholeUpdateBytes()
+	isCheap := banks*(each+bankBytes) <= s.PushBytes && s.Pace.AtBest(int(banks*each)) <= max(r.Deadline, narrowAfter)
+	return isCheap || !s.uploads.hear(r.Number, bank)
 }
