@@ -105,6 +105,26 @@ The door sees pieces and reads, and not the entries that wait to be saved, so ne
 Narrow links ran at 1x on a busy machine, where 57 updates would fit. They gave 4, 9 and 6 receipts within 30 s, although about 16 banks had an entry in the last two runs. Routers' queues of 1 s in place of 50 ms gave 14, so lost packets are part of the cause.
 To hold each checkpoint back until the last one was saved gave 6.
 
+### Saving goes before admitting
+
+A trace of the starved nodes showed where those seconds go. The replicas mostly stored their sums within a second of each other, and no checkpoint waited for its spacing.
+But from the stored sums to the mark took 3 to 6 s: the replicas' reports, the standby's copy, its report and the mark follow one another, and each shares the processor with new uploads. An entry waits for up to two such cycles.
+
+So while the processor is short, the door stays shut if a pending entry has lacked its sum on this disk for a tenth of the deadline, and at least 2 s. It does not keep pace then either. A cycle then mostly took 2 to 4 s, and about as many banks had an entry by the deadline.
+An entry shuts the door for at most 8 s, since one that waits for a lost piece or a spare must not keep all the others out. A group of under 100 banks never shuts it.
+
+These are receipts by the deadline, from `make overload` with eight runs at once on 32 cores, half of them of each commit.
+
+| load | commit aaf6ddcf | with this door |
+| --- | --- | --- |
+| 1x | 74, 90 | 96, 109 |
+| 5x | 37, 37, 45, 69 | **71, 85, 102, 103** |
+| 10x | two runs did not end within 85 s | the same |
+| 10x, four runs at once, while the host withheld 713 core-seconds | 6, 12 | 19, 25 |
+
+That is still under the 135 of c092c165, which was one run, and the promised 85% at 10x has not been shown. We also tried to push the rest of a round once its sums were late. One pending entry holds up all the pushed ones behind it, and at 5x that gave 2, 7 and 56 receipts against 3 and 49, on a noisy host.
+To let pending banks ask less often may gain a little more, but those runs could not tell it from the noise.
+
 ## A wrong guess
 
 We took the copies in user space for the large item, since they were 21% of a node's time on separate machines. Here they are 5%. The rest is the first touch of fresh pages, which a profile without the kernel's frames charges to the copy that meets them.

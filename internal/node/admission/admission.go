@@ -34,6 +34,8 @@ type Config struct {
 	Supplies *Supplies
 	Signer   Signer
 	Log      *slog.Logger
+	// SumsAreLate, if set, reports whether entries have waited too long for their third copy.
+	SumsAreLate func() bool
 	// AskInflow, if set, calls Inflow on another node.
 	AskInflow func(context.Context, round.Node) (*api.Inflow, error)
 }

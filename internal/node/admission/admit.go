@@ -222,6 +222,9 @@ func (a *Controller) measure() load {
 	// Otherwise fewer reads would be no quicker, since all those that wait share one.
 	if a.Supplies.ProcessorIsShort() {
 		l.strain, l.hasSlack = max(l.strain, reads.strain()), l.hasSlack && reads.hasSlack()
+		// New uploads would take the processor from the writes that save the earlier ones.
+		l.mustSave = a.SumsAreLate != nil && a.SumsAreLate()
+		l.hasSlack = l.hasSlack && !l.mustSave
 	} else {
 		l.isIdle = reads.age == 0 && a.isIdle()
 	}

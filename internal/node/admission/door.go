@@ -47,7 +47,9 @@ type load struct {
 	startTime time.Duration
 	// isIdle says that no upload has caused it any work of late.
 	isIdle bool
-	link   *linkLimit
+	// mustSave says that entries wait for want of processor time. The door then does not even keep pace.
+	mustSave bool
+	link     *linkLimit
 }
 
 // door lets uploads begin, the lowest place first.
@@ -229,7 +231,7 @@ func (d *door) letIn() {
 		places, d.places = l.link.places, max(float64(l.link.places), leastPlaces)
 	}
 	// A full link limits all the doors alike.
-	for len(d.line) > 0 && (l.strain <= 1 && len(d.starting) < places || l.link == nil && d.behind >= 1) {
+	for len(d.line) > 0 && !l.mustSave && (l.strain <= 1 && len(d.starting) < places || l.link == nil && d.behind >= 1) {
 		v := d.line[0]
 		d.behind = max(d.behind-1, -mostAhead)
 		d.line, d.starting = slices.Delete(d.line, 0, 1), append(d.starting, start{bank: v.bank, since: time.Now()})
