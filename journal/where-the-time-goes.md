@@ -260,9 +260,51 @@ The first round was worse than the one with a kill. It began with equal shares, 
 Shares now move at most three times in a round, which may be too seldom for a first one. We did not separate that from the difference between machines.
 The download took 6.0 s for nearly every bank. Taking turns has made it even, and no quicker.
 
+## A billion parameters on twelve nodes (commit 17798ccf)
+
+These machines were very unequal: plain TCP cost them 2.4 to 7.9 core-seconds a GB. The bytes need about 50 s, and the round's own floor is 170 s, since a bank's link needs 41 s up and 39 s down.
+The healthy round took **263.9 s**, and one with a kill 270.4 s. An earlier commit had closed after 156 s on other machines (above), so we cannot say how much is the code's.
+
+| seconds from the opening until | half | 90% | the last | long tail |
+| --- | --: | --: | --: | --: |
+| banks had the key | 59.6 | 88.7 | 90.4 | 1.7 |
+| banks had sent their last byte | 145.8 | 212.4 | 217.2 | 4.8 |
+| banks had a receipt | 157.4 | 215.6 | 222.0 | 6.4 |
+| banks had the manifest | 224.8 | 224.8 | 224.8 | 0.0 |
+| banks had the result | 263.7 | 263.8 | 263.9 | 0.0 |
+| nodes had taken 95% of their bytes | 205.1 | 209.6 | 209.6 | 0.0 |
+| nodes had written 95% of theirs | 210.6 | 212.1 | 212.1 | 0.0 |
+| nodes had served 95% of the result | 262.1 | 262.1 | 263.1 | 1.0 |
+
+| a bank's wait in seconds | typical | slowest 1% |
+| --- | --: | --: |
+| receipt | 61.2 | 92.7 |
+| added | 93.8 | 93.9 |
+
+| until 216 s | computing | its system calls | carrying packets | on disk | taken by the host | idle | banks queued for | GB in; out; written; read, in the round |
+| --- | --: | --: | --: | --: | --: | --: | --: | --: |
+| node-1 | 15% | 6% | 27% | 3% | 6% | 43% | link 4%, memory 5%, processor 6% | 17.3; 23.0; 19.4; 28.2 |
+| node-2 | 14% | 6% | 24% | 2% | 9% | 45% | nothing | 16.7; 25.0; 19.4; 26.9 |
+| node-3 | 15% | 8% | 20% | 1% | 40% | 16% | processor 1% | 21.3; 12.3; 22.1; 13.0 |
+| node-4 | 15% | 7% | 28% | 2% | 6% | 42% | nothing | 16.8; 23.1; 19.4; 26.6 |
+| node-5 | 15% | 7% | 27% | 2% | 7% | 42% | nothing | 17.7; 16.9; 19.4; 17.5 |
+| node-6 | 11% | 5% | 22% | 2% | 12% | 47% | nothing | 16.7; 24.6; 19.3; 26.6 |
+| node-7 | 13% | 7% | 26% | 2% | 17% | 36% | processor 1% | 17.8; 20.2; 19.4; 22.0 |
+| node-8 | 12% | 8% | 14% | 1% | 46% | 19% | memory 14% | 18.8; 13.5; 19.4; 14.5 |
+| node-9 | 11% | 6% | 24% | 1% | 20% | 38% | nothing | 7.8; 4.0; 7.6; 2.4 |
+| node-10 | 12% | 7% | 22% | 2% | 26% | 32% | processor 2% | 17.4; 21.5; 19.3; 21.8 |
+| node-11 | 14% | 7% | 29% | 2% | 7% | 41% | link 1%, memory 1%, processor 3% | 17.2; 22.8; 19.3; 26.7 |
+| node-12 | 16% | 8% | 32% | 2% | 23% | 20% | nothing | 30.4; 9.3; 30.8; 8.4 |
+
+32 banks were in, and 0 left out. For each byte uploaded, 2.26 went between nodes, 3.54 were written and 3.54 read. The nodes spent 19.8 core-seconds on a GB.
+
+**The machines mostly waited,** and no bank queued at a door. But an upload that its link allows in 41 s typically took 92 s. Every bank's update has pieces for the two nodes that lost 40 and 46% to their hosts,
+and those took as many bytes as the others, so they are the likely cause. Each byte was also read back 3.5 times, and 2.3 went between nodes, so shards that move are dear with a model of this size. With the kill, a bank typically waited 32 s more for its third copy.
+
 ## What stands in the way
 
 - **The bytes on the links.** An uploaded byte crosses a node's link 3.4 times, and carrying it takes over a third of these machines' time. The node's own work takes less than a third.
   Only fewer bytes can double c092c165 here, such as a bank that sends to both replicas itself, which doubles its own upload.
 - **The download** needs about 6 s on six nodes, against about 2 s for its bytes. That leaves 2 s of the target of 8 s.
 - **The first round knows no speeds.** Nodes could measure theirs before it.
+- **With a very large model, the slowest node still sets every bank's pace,** and moving a shard means reading and sending all its pieces.
