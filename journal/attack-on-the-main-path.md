@@ -92,3 +92,7 @@ A limit of 32 MiB in place of 128 also passed, but would have slowed the rounds 
 ## Not tried
 
 Key holders and differences with two lost disks, a large round, power cuts, and reverts under random faults.
+
+## The last check of the promises
+
+The same model ran its check again on commit 97bd4fab: 261 rounds, 110 faults and 32,595 calls broke no promise. The later changes to the door, to narrow links and to the ledger's second calls had no such check.
