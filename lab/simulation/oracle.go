@@ -152,6 +152,7 @@ func (o *oracle) follow() {
 		was, is := before.Rounds[n], o.state.Rounds[n]
 		if isStrike(was, is) {
 			o.checkStrike(is)
+			o.checkMarks(n) // Later entries that need no mark are saved by it.
 			continue
 		}
 		o.checkReceipts(before, n)
