@@ -77,3 +77,16 @@ It stays as it is, since that would no longer show a disk that has lost a saved 
 
 What could still go is each a mechanism with tests of its own: `fold/stuck.go` once three nodes need no other remedy, the mark `slow` beside `quiet`, and the bank's second way of adding up the disks' answers.
 Together they are under 1,000 lines.
+
+## 20,000 seeds on one commit
+
+Main seeds 97000001 to 97020000 then ran on commit 7d20957b, in seven minutes of 32 cores. That range includes the 2,000 that had run on 580517d6. No seeds with liars or key holders ran with them. **Seven failed, and five of those are open.**
+
+| seeds | what happened | verdict |
+| --- | --- | --- |
+| 97004851, 97013107 | "A receipt for a pending entry" | The oracle was wrong. An entry that needs no mark is saved once the pending ones before it are struck out, and the oracle did not look again after a strike. It now does, with all its checks of the copies, and both pass |
+| 97003211, 97013620, 97018135 | A round had too few witnesses, and had not published three minutes after the faults healed | Open, and not traced |
+| 97007993 | A closed round waited for one node's third copy | Open, and not traced |
+| 97005500 | A shard of a published round was lost | Open. At 5.99 s its file rotted on several nodes at once, and at 6.09 s node-8 deleted its spare copy, which seems to have been the last good one. Others had read theirs at 5.1 and 5.7 s. That looks like the stated limit of corruption after a read, but we have only read the trace |
+
+These have no test that is expected to fail, since any change to the code gives a seed another trace. They replay on that commit.

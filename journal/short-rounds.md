@@ -112,3 +112,17 @@ TCP's pacing spreads 160 kB over 0.4 of a round trip, on each hop.
   The key's poll is hardly shorter on it, since a queue at one node fits "ask until enough agree" badly. What could go next is the early connecting in `await.go`, and one of the two ways to send a run.
 - **A large download** is bound by the nodes' processors. On six machines of two cores, each served 350 MB/s with none idle: 27% in the program, 44% in the kernel, and the rest taken by the host.
   In a local profile the cipher and the writes were nearly all of the handler. Only fewer bytes will change that much.
+
+## With all the later changes
+
+Commits c092c165 and 7d20957b ran alternately on an idle machine of 32 cores, with no fault: 12 quick rounds, and one round at the brief's rate. Waits are 99th percentiles, in the median round.
+
+| | c092c165 | 7d20957b |
+| --- | --- | --- |
+| quick rounds: added wait, s | 0.85, 0.85, 0.86 | 0.40, 0.41, 0.39 |
+| the nodes' core-seconds | 27.5, 27.3, 28.7 | 15.3, 16.6, 16.6 |
+| the brief's rate: added wait, s | 5.5, 3.8, 8.7 | 1.04, 0.74, 1.78 |
+| receipt wait, s | 5.2, 3.9, 9.1 | 4.2, 3.9, 5.6 |
+| the nodes' core-seconds | 111, 88, 95 | 72, 66, 69 |
+
+Quick rounds had taken 0.33 s on another such machine. We did not find out whether the machine or a later change makes the difference.
