@@ -495,8 +495,10 @@ func (p memoryPeers) Sketch(
 
 func (memoryPeers) Trial(context.Context, round.Node, int) error { return nil }
 
-func (p memoryPeers) HeldResults(ctx context.Context, n round.Node, number round.Number) ([]round.Hash, error) {
-	return p.to(n).HeldResults(ctx, number)
+func (p memoryPeers) HeldResults(
+	ctx context.Context, n round.Node, number round.Number, reread *int,
+) ([]round.Hash, error) {
+	return p.to(n).HeldResults(ctx, number, reread)
 }
 
 func (p memoryPeers) Held(

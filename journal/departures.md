@@ -51,6 +51,19 @@ Five of 12,400 seeds stalled with three sound nodes. Rules 4 and 5 would have le
 The roll call also ends the mark of a node that has come back, at that node's next probe. A question that was put before it spoke no longer marks it again.
 Seeds that were aimed at drains, with one node cut off or paused as the faults end, stalled in 2 of 2,773 without the second and third rows, and in none of 5,557 with them.
 
+## A draining node that turns up just before its removal
+
+A drain ends once each node has either heard the one that leaves, or need not. The operator's command collects those answers, and then gives the order.
+Two of 20,000 seeds stalled because the node turned up in between. It was then neither lost nor heard, so the round waited for a dead third node.
+
+| seed | what happened | now |
+| --- | --- | --- |
+| 97003211 | It was lost, and then answered without knowing of its drain. Any answer ended the mark | Only its last deposition ends the mark. While it answers, the drain waits for that as for any node |
+| 97018135 | The others had joined after it fell silent, and had never met it. It answered with a damaged note | A node that is first met while it drains, and that the kit does not name, has that mark too |
+
+The longer mark would have let such a node witness a receipt that nobody collects. One with a damaged note confirms none anyway. One whose view lacks the drain would have gone on for 5 s, until it asks for the order.
+So the question now names the nodes that are draining, and such a node stops at once. It believes that for 10 s at most, since the asker may lie.
+
 ## The wait that stays
 
 A running node R is revoked, and S is silent. The signer hears all the others, and none objects.

@@ -80,13 +80,36 @@ Together they are under 1,000 lines.
 
 ## 20,000 seeds on one commit
 
-Main seeds 97000001 to 97020000 then ran on commit 7d20957b, in seven minutes of 32 cores. That range includes the 2,000 that had run on 580517d6. No seeds with liars or key holders ran with them. **Seven failed, and five of those are open.**
+Main seeds 97000001 to 97020000 then ran on commit 7d20957b, in seven minutes of 32 cores. That range includes the 2,000 that had run on 580517d6. No seeds with liars or key holders ran with them. Seven failed.
 
 | seeds | what happened | verdict |
 | --- | --- | --- |
 | 97004851, 97013107 | "A receipt for a pending entry" | The oracle was wrong. An entry that needs no mark is saved once the pending ones before it are struck out, and the oracle did not look again after a strike. It now does, with all its checks of the copies, and both pass |
-| 97003211, 97013620, 97018135 | A round had too few witnesses, and had not published three minutes after the faults healed | Open, and not traced |
-| 97007993 | A closed round waited for one node's third copy | Open, and not traced |
-| 97005500 | A shard of a published round was lost | Open. At 5.99 s its file rotted on several nodes at once, and at 6.09 s node-8 deleted its spare copy, which seems to have been the last good one. Others had read theirs at 5.1 and 5.7 s. That looks like the stated limit of corruption after a read, but we have only read the trace |
+| 97005500 | A shard of a published round was lost | [Fixed](#a-spare-copy-went-on-old-reads) |
+| 97003211, 97018135 | A round had too few witnesses three minutes after the faults healed | [Fixed](departures.md#a-draining-node-that-turns-up-just-before-its-removal) |
+| 97013620 | The same | [The wait that stays](departures.md#the-wait-that-stays). A node was drained, and then the note of its last word rotted on four of the five nodes that had it. The simulation's operator now follows the status's advice in just that case, and the seed passes with one revocation |
+| 97007993 | A closed round waited for one node's third copy | Open, as [bug 587](bugs/587-four-seeds-of-the-final-check.md#the-waits). Nothing was stuck: three nodes went at the pace of a very slow disk |
 
-These have no test that is expected to fail, since any change to the code gives a seed another trace. They replay on that commit.
+A change to the code gives a seed another trace. So we put the witnesses' fixes alone into that commit, where they change nothing before the drain, and the three seeds passed.
+
+## A spare copy went on old reads
+
+We first took seed 97005500 for the stated limit of corruption after a read. It was not.
+
+| second | what happened |
+| --- | --- |
+| 5.11 | A former replica, node-8, has shard 0 sent back by one replica, as the rule asked |
+| 5.11 to 6.04 | It has its other shards sent back, and one sender is slow |
+| 5.99 | Shard 0 rots on all three replicas. The fault spares node-8, which has the last copy |
+| 6.05 | It counts the copies. All three say yes, by reads from before the rot |
+| 6.09 | It deletes its copy |
+
+The rot came before the question, so the nodes could have known. The rule proved only one copy, and that one as long before the deletion as the other shards took.
+Now each of the three replicas reads the shard from its disk for the question, and the shard is deleted before the next is asked about. Nothing is sent back any more, which saves that traffic and costs two more reads.
+A liar can still say yes, and two honest disks have then just been read, where one was before.
+
+What is left is that all three copies rot between their reads and the deletion. That takes three disks, and no rule can exclude it.
+The oracle had accepted a deletion whenever three others had the result or had lost it unseen, however long ago. It now wants the question, and excuses only what struck after it.
+In return, a node whose question has not been refused no longer counts as the last copy that a fault must spare.
+
+Pieces and partial sums are also deleted on the word of three nodes. Those have written the sum moments before, and a bank keeps its update until the round retires, so we left that rule alone.

@@ -101,3 +101,4 @@ A test that was wrong may be replaced only by one as strict, and somebody else m
 - [Changed tests: lost publications and late sums](lost-publications.md)
 - [Changed tests: the main path as a whole](main-path-as-a-whole.md)
 - [Changed tests: the fault workloads](fault-workloads.md)
+- [Changed tests: spare copies and drained witnesses](spare-copies.md)

@@ -178,25 +178,29 @@ func (o *oracle) checkDeletion(m *machine, name string, old *content, calledAt t
 }
 
 // hasMoved says whether a node may delete a result: it was replaced in a retired round, and three other nodes have
-// the result, or had it until a fault. A copy that its node has deleted does not count.
+// the result, or had it when this one asked them to read it. A copy that its node has deleted does not count.
 func (o *oracle) hasMoved(it *item, from *machine) bool {
 	r := o.state.Rounds[it.round]
 	if it.kind != aResult || r.Phase != round.Retired || !slices.Contains(r.Former, from.record.Name) {
 		return false
 	}
-	var askedAt time.Time
-	if from.process != nil {
-		askedAt = from.process.askedAt[it.round]
-	}
-	copies, isFresh := 0, time.Since(askedAt) < callTimeout
+	askedAt, hasAsked := from.mayShed(it)
+	copies := 0
 	for _, m := range o.w.machines {
-		_, struck := m.drive.destroyed[it.hash]
-		struck = struck || isFresh && m.drive.struckAt[it.hash].After(askedAt) // It may have joined again since.
-		if m != from && (struck || m.drive.keeps(it.hash)) {
+		if m != from && (m.drive.keeps(it.hash) || !m.drive.struckAt[it.hash].Before(askedAt)) {
 			copies++
 		}
 	}
-	return copies >= round.Replicas
+	return hasAsked && copies >= round.Replicas
+}
+
+// mayShed reports whether a node has asked three others to read a result, and none has refused. It is then right to
+// delete its own copy, whatever strikes theirs after those reads.
+func (m *machine) mayShed(it *item) (askedAt time.Time, may bool) {
+	if m.process != nil {
+		askedAt, may = m.process.rereadAt[it.hash]
+	}
+	return askedAt, may
 }
 
 // isIrreplaceable says whether a drive has the last copy of something that the
@@ -212,7 +216,8 @@ func (o *oracle) isIrreplaceable(v *drive, it *item) bool {
 		return false
 	}
 	return len(it.keepers) > 1 && o.isNeeded(it) && !slices.ContainsFunc(o.w.machines, func(m *machine) bool {
-		return m.drive != v && m.drive.keeps(it.hash)
+		_, mayShed := m.mayShed(it)
+		return m.drive != v && m.drive.keeps(it.hash) && !mayShed
 	})
 }
 

@@ -13,10 +13,11 @@ import (
 // findWitnesses follows the status's advice, but only where the fault model lets rounds wait for an operator.
 // With fewer than three nodes that work it revokes the dead, and with only one it ends a handicap.
 // So few nodes cannot tell that one was lost, so a round that such a revocation concerns may wait for any other.
+// So may one in which a node was drained, if faults have since taken its last word from all but one of the others.
 // Anywhere else the cluster must get on by itself.
 func (c client) findWitnesses(at *machine, why string) {
 	_, advice, isShort := strings.Cut(why, "has too few witnesses")
-	mustFinish := c.w.hasRevokedInThisRound()
+	mustFinish := c.w.hasLostAWitnessInThisRound()
 	sound := c.w.soundMachines()
 	if !isShort || sound >= round.MostWitnesses && !mustFinish {
 		return
@@ -49,9 +50,9 @@ func (c client) findThirdDisk(at *machine, why string) {
 	}
 }
 
-// hasRevokedInThisRound reports whether a node was revoked since the last close that published, and since
-// the last abandonment. Drains do not count.
-func (w *world) hasRevokedInThisRound() (has bool) {
+// hasLostAWitnessInThisRound reports whether a node was revoked since the last close that published, and since
+// the last abandonment. A drain counts only if it is forgotten.
+func (w *world) hasLostAWitnessInThisRound() (has bool) {
 	s := w.oracle.state
 	var before uint64
 	if latest := s.Rounds[s.Latest]; latest != nil {
@@ -59,9 +60,22 @@ func (w *world) hasRevokedInThisRound() (has bool) {
 	}
 	for _, signed := range s.Orders[before:] {
 		o := signed.Peek()
-		has = has && o.Abandon == nil || o.Revoke != nil && o.Revoke.Role == string(identity.Node)
+		has = has && o.Abandon == nil || o.Revoke != nil && o.Revoke.Role == string(identity.Node) ||
+			o.Remove != "" && w.isForgotten(w.machine(o.Remove))
 	}
 	return has
+}
+
+// isForgotten reports whether fewer than two working nodes were there when one was drained, and have kept their notes.
+// A single one may be the liar, so the rest cannot take its word that the drained node had nothing against the round.
+func (w *world) isForgotten(drained *machine) bool {
+	remember := 0
+	for _, m := range w.machines {
+		if !m.lost && !m.isDisabled() && !m.addedAt.After(drained.removedAt) && m.forgotAt.Before(drained.leavingAt) {
+			remember++
+		}
+	}
+	return remember < round.VouchersNeeded
 }
 
 // isDisabled reports whether a handicap keeps the node from working. One with a slow disk still works.

@@ -18,7 +18,7 @@ func (w *world) drain(m *machine, _ dice, _ time.Duration) {
 	if len(w.machines) >= w.maxMachines() || m.leaving {
 		return
 	}
-	m.leaving = true
+	m.leaving, m.leavingAt = true, time.Now()
 	w.addMachine()
 	c, name := w.newClient("drainer"), m.record.Name
 	w.spawn(func() {
@@ -77,7 +77,7 @@ func (o *oracle) checkRemoval(m *machine) {
 		}
 	}
 	o.w.note("node removed", m.name, fmt.Sprint(len(others), " left"))
-	m.removed = true
+	m.removed, m.removedAt = true, time.Now()
 	o.w.spareLastCopies(m, others)
 	m.scrap()
 }

@@ -164,7 +164,7 @@ func (w *world) leaveDrive(v *drive, left files) {
 
 func (w *world) swapDisk(m *machine, left files, length time.Duration) {
 	if w.destroy(m.drive, left) {
-		m.drive.visible = maps.Clone(left)
+		m.drive.visible, m.forgotAt = maps.Clone(left), time.Now()
 		w.restart(m, length)
 	}
 }
@@ -222,6 +222,9 @@ func (w *world) rotFile(m *machine, name string, d dice) {
 		for _, name := range names {
 			v.visible[name] = left[name]
 			m.noteDamage(name)
+			if name == "depositions" {
+				m.forgotAt = time.Now()
+			}
 		}
 	}
 }

@@ -40,13 +40,17 @@ type machine struct {
 	leaving, removed bool
 	// drainedAt is the revision of the ledger that began its drain.
 	drainedAt int64
+	// leavingAt and removedAt are when those were set.
+	leavingAt, removedAt time.Time
+	// addedAt is when it was added, and forgotAt when a fault last took the depositions that it had collected.
+	addedAt, forgotAt time.Time
 }
 
 // process is one run of a node, from its start to its death. It may compute
 // after its death, but none of that reaches a disk or the network.
 type process struct {
-	// askedAt is when it last asked another node which of a round's results that one holds.
-	askedAt map[round.Number]time.Time
+	// rereadAt is when it asked the replicas of a result to read that. It is forgotten if one of them does not.
+	rereadAt map[round.Hash]time.Time
 	// heardAt is when each other node last answered it.
 	heardAt map[round.NodeName]time.Time
 
@@ -83,7 +87,7 @@ const (
 
 func (w *world) addMachine() {
 	record := w.nodeRecord(len(w.machines))
-	m := &machine{record: record, name: string(record.Name), drive: newDrive()}
+	m := &machine{record: record, name: string(record.Name), drive: newDrive(), addedAt: time.Now()}
 	if w.Skewed {
 		jumpClock(w, m, w.dice(m.name, "clock"), 0)
 		m.lowestSkew = m.skew
@@ -154,6 +158,9 @@ func (m *machine) kill() {
 func (m *machine) scrap() {
 	if m.process != nil {
 		m.kill()
+	}
+	for _, it := range m.drive.durable.without(nil) {
+		m.drive.struckAt[it.hash] = time.Now()
 	}
 	m.lost, m.drive.visible, m.drive.durable = true, files{}, files{}
 }

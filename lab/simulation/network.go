@@ -190,16 +190,28 @@ func (p peers) Opinion(ctx context.Context, of round.Node, about []round.NodeNam
 		})
 }
 
-func (p peers) HeldResults(ctx context.Context, of round.Node, number round.Number) ([]round.Hash, error) {
+func (p peers) HeldResults(
+	ctx context.Context, of round.Node, number round.Number, reread *int,
+) (held []round.Hash, err error) {
 	defer p.enter()()
-	if p.askedAt == nil {
-		p.askedAt = map[round.Number]time.Time{}
+	what := fmt.Sprint("results ", number)
+	if r := p.w.oracle.state.Rounds[number]; reread != nil && r != nil {
+		what = fmt.Sprint(what, " reread ", *reread)
+		result := r.Results[*reread]
+		if p.rereadAt == nil {
+			p.rereadAt = map[round.Hash]time.Time{}
+		}
+		p.rereadAt[result.Sum], p.rereadAt[result.Aggregate] = time.Now(), time.Now()
+		defer func() {
+			if !slices.Contains(held, result.Sum) || !slices.Contains(held, result.Aggregate) {
+				delete(p.rereadAt, result.Sum)
+				delete(p.rereadAt, result.Aggregate)
+			}
+		}()
 	}
-	p.askedAt[number] = time.Now()
-	return callPeer(ctx, p, opCall, of,
-		fmt.Sprint("results ", number), func(_ context.Context, n *aggregator.Node) ([]round.Hash, error) {
-			return n.Blobs.HeldResults(number), nil
-		})
+	return callPeer(ctx, p, opCall, of, what, func(_ context.Context, n *aggregator.Node) ([]round.Hash, error) {
+		return n.Blobs.HeldResults(number, reread), nil
+	})
 }
 
 func (p peers) Held(

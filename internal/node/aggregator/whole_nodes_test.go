@@ -511,11 +511,11 @@ func (p directPeers) Opinion(ctx context.Context, to round.Node, about []round.N
 	return onNode(p, to, func(n *Node) (*api.Opinion, error) { return n.Control.Opinion(ctx, about), nil })
 }
 
-func (p directPeers) HeldResults(_ context.Context, to round.Node, r round.Number) ([]round.Hash, error) {
+func (p directPeers) HeldResults(_ context.Context, to round.Node, r round.Number, reread *int) ([]round.Hash, error) {
 	if p.x.isThirdMute.Load() && to.Name == "node-3" {
 		return nil, errors.New("no answer")
 	}
-	return onNode(p, to, func(n *Node) ([]round.Hash, error) { return n.Blobs.HeldResults(r), nil })
+	return onNode(p, to, func(n *Node) ([]round.Hash, error) { return n.Blobs.HeldResults(r, reread), nil })
 }
 
 func (p directPeers) Held(

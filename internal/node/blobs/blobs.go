@@ -46,7 +46,7 @@ type Peers interface {
 	File(ctx context.Context, from round.Node, n round.Number, shard int, hash round.Hash) ([]byte, error)
 	ArchivedManifest(ctx context.Context, from round.Node, n round.Number) ([]byte, error)
 	Consents(ctx context.Context, from round.Node, n round.Number) ([]byte, error)
-	HeldResults(ctx context.Context, of round.Node, n round.Number) ([]round.Hash, error)
+	HeldResults(ctx context.Context, of round.Node, n round.Number, reread *int) ([]round.Hash, error)
 	FinalSums(ctx context.Context, of round.Node, n round.Number, shard int) (map[int]round.Hash, error)
 }
 

@@ -74,9 +74,8 @@ func (s *Store) shedResults(ctx context.Context) {
 	}
 }
 
-// shed deletes each shard of a round's result that is no longer this node's, if three others say that they hold it,
-// and one of them has sent it back. Their word rests on their last reads, and all may have rotted since.
-// It reports whether none is left.
+// shed deletes each shard of a round's result that is no longer this node's, once its three replicas have read it
+// for this question. An earlier read will not do, since all may have rotted since. It reports whether none is left.
 func (s *Store) shed(ctx context.Context, state *rules.State, r *round.Round, m *move) (isDone bool) {
 	if s.disk.unreadable.Load() != nil {
 		return false // Without the file that it cannot read, the disk would pass for sound.
@@ -100,16 +99,11 @@ func (s *Store) shed(ctx context.Context, state *rules.State, r *round.Round, m 
 	if vouched, _ := s.vouchedResults(ctx, state, r.Number); !slices.Equal(vouched, r.Results) {
 		return false
 	}
-	// The copies are counted last, since a sum may take long to come back.
-	sentBack := slices.DeleteFunc(slices.Clone(shards), func(index int) bool { return !s.isSentBack(ctx, r, index) })
-	copies, isDone := s.countCopies(ctx, s.state(), r), len(sentBack) == len(shards)
-	for _, index := range sentBack {
+	isDone = true
+	for _, index := range shards {
 		isOfShard := func(f File) bool { return f.kind == result && f.Shard == Shard{r.Number, index} }
-		if index >= len(copies) || !copies[index].MayReplace() {
-			isDone = false
-			continue
-		}
-		if s.inventory.forgetReads(isOfShard) {
+		copies := s.countCopies(ctx, s.state(), r, &index)
+		if index >= len(copies) || !copies[index].MayReplace() || s.inventory.forgetReads(isOfShard) {
 			isDone = false
 			continue
 		}
@@ -124,12 +118,6 @@ func (s *Store) shed(ctx context.Context, state *rules.State, r *round.Round, m 
 		s.damageFound.Raise() // It may have moved back.
 	}
 	return isDone
-}
-
-// isSentBack reads a shard's sum from one of its replicas. The aggregate can be made from that.
-func (s *Store) isSentBack(ctx context.Context, r *round.Round, index int) bool {
-	_, err := s.FetchFrom(ctx, Shard{r.Number, index}.Result(r.Results[index].Sum), r.ResultReplicas[index][:])
-	return err == nil
 }
 
 func (s *Store) isShedding(f File) bool {

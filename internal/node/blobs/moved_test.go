@@ -23,11 +23,11 @@ func TestAResultThatHasMovedIsDeletedOnlyWithTheEvidence(t *testing.T) {
 		"the disk is unreadable": func(x *fixture, _ *round.Round) {
 			x.Store.disk.unreadable.Store(&unreadable{err: errChecksum})
 		},
-		"none can send it":          func(x *fixture, _ *round.Round) { x.remote[theResult] = []byte("rot") },
-		"the node is draining":      func(x *fixture, _ *round.Round) { x.ledger.Nodes[3].Draining = true },
-		"the round has not retired": func(_ *fixture, r *round.Round) { r.Phase = round.Published },
-		"it has moved back":         func(_ *fixture, r *round.Round) { r.ResultReplicas[0][0] = "self" },
-		"the record is forged":      func(_ *fixture, r *round.Round) { r.Results[0].Aggregate = round.Hash{1} },
+		"one copy has rotted unseen": func(x *fixture, _ *round.Round) { x.hasUnseenRot = "successor" },
+		"the node is draining":       func(x *fixture, _ *round.Round) { x.ledger.Nodes[3].Draining = true },
+		"the round has not retired":  func(_ *fixture, r *round.Round) { r.Phase = round.Published },
+		"it has moved back":          func(_ *fixture, r *round.Round) { r.ResultReplicas[0][0] = "self" },
+		"the record is forged":       func(_ *fixture, r *round.Round) { r.Results[0].Aggregate = round.Hash{1} },
 	} {
 		onMemoryDisk(t, round.Retired, func(t *testing.T, x *fixture, _ *blobstest.Disk) {
 			x.listReplicas()
@@ -35,7 +35,7 @@ func TestAResultThatHasMovedIsDeletedOnlyWithTheEvidence(t *testing.T) {
 			r.ResultReplicas[0][0], r.Former = "successor", []round.NodeName{"self"}
 			x.remote[theResult] = content
 			x.saysItHolds = func(round.NodeName) bool {
-				if len(x.HeldResults(1)) > 0 {
+				if len(x.HeldResults(1, nil))+len(x.HeldResults(1, new(0))) > 0 {
 					t.Errorf("%s: another node could delete its copy on this one's word", name)
 				}
 				return true
@@ -48,6 +48,18 @@ func TestAResultThatHasMovedIsDeletedOnlyWithTheEvidence(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAReplicaThatIsAskedToRereadFindsItsRot(t *testing.T) {
+	onMemoryDisk(t, round.Retired, func(t *testing.T, x *fixture, _ *blobstest.Disk) {
+		if len(x.HeldResults(1, new(0))) == 0 || len(x.HeldResults(1, new(1))) > 0 {
+			t.Fatal("it should speak of the shard that was named, and of no other")
+		}
+		x.rot(theResult)
+		if len(x.HeldResults(1, new(0))) > 0 || x.Holds(theResult) {
+			t.Error("it went by an earlier read")
+		}
+	})
 }
 
 func TestARetiredRoundsPiecesGoThoughAReplicaIsBeyondACut(t *testing.T) {

@@ -1,7 +1,7 @@
 package blobs
 
 import (
-	"context"
+	"slices"
 	"testing"
 	"time"
 
@@ -12,30 +12,19 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
-// slowSender has each file take a while to come, during which something happens.
-type slowSender struct {
-	Peers
-	meanwhile func()
-}
-
-func (p slowSender) File(
-	ctx context.Context, from round.Node, n round.Number, index int, hash round.Hash,
-) ([]byte, error) {
-	p.meanwhile()
-	return p.Peers.File(ctx, from, n, index, hash)
-}
-
-func TestAMovedResultStaysIfACopyIsLostWhileAnotherIsReadBack(t *testing.T) {
+func TestAMovedResultStaysIfAReplicaRestartsWhileTheOthersRead(t *testing.T) {
 	onMemoryDisk(t, round.Retired, func(t *testing.T, x *fixture, _ *blobstest.Disk) {
 		x.listReplicas()
-		r := x.ledger.Rounds[1]
+		r, view := x.ledger.Rounds[1], &changingView{View: x.view}
 		r.ResultReplicas[0][0], r.Former = "successor", []round.NodeName{"self"}
-		x.remote[theResult] = content
-		x.fetcher.peers = slowSender{x.fetcher.peers, func() {
-			x.saysItHolds = func(name round.NodeName) bool { return name != "successor" }
-		}}
+		x.view = view
+		view.state.Store(x.ledger)
+		later := *x.ledger
+		later.Nodes = slices.Clone(later.Nodes)
+		later.Nodes[4].Incarnation++
+		x.saysItHolds = func(round.NodeName) bool { view.state.Store(&later); return true }
 		if x.shed(t.Context(), x.ledger, r, new(move)) || !x.hasOnDisk(theResult.name()) {
-			t.Error("the result was deleted, and only two other disks have it")
+			t.Error("the result was deleted, and only two other disks may have it")
 		}
 	})
 }

@@ -36,10 +36,19 @@ type retirement struct {
 }
 
 // HeldResults gives another node the hashes of the sums and aggregates of a round that are sound on this disk.
-func (s *Store) HeldResults(n round.Number) []round.Hash {
+// That goes by its last reads. If reread names a shard, it speaks only of that one, and reads it first.
+func (s *Store) HeldResults(n round.Number, reread *int) []round.Hash {
 	held, r := []round.Hash{}, s.state().Rounds[n]
 	for index := 0; r != nil && index < r.Shards(); index++ {
 		for _, f := range s.resultFilesOf(r, index) {
+			if reread != nil {
+				if index != *reread {
+					continue
+				}
+				if _, err := s.Load(f, nil); err != nil {
+					continue
+				}
+			}
 			if !s.isShedding(f) && s.Holds(f) {
 				held = append(held, f.hash)
 			}
@@ -75,7 +84,7 @@ func (s *Store) recentCopies(ctx context.Context, state *rules.State, r *round.R
 		return last.copies
 	}
 	return await[[]custody.Disks](ctx, all.asking.DoChan(fmt.Sprint(r.Number), func() (any, error) {
-		copies := s.countCopies(context.WithoutCancel(ctx), state, r)
+		copies := s.countCopies(context.WithoutCancel(ctx), state, r, nil)
 		all.mu.Lock()
 		defer all.mu.Unlock()
 		maps.DeleteFunc(all.rounds, func(other round.Number, _ retirement) bool { return state.Rounds[other] == nil })
@@ -118,8 +127,10 @@ func (s *Store) arePiecesSpare(state *rules.State, r *round.Round, copies []cust
 }
 
 // countCopies returns, for each shard, the nodes that say that they hold the result that two have vouched for.
-// It returns nil if it cannot find their vouchers.
-func (s *Store) countCopies(ctx context.Context, state *rules.State, r *round.Round) (copies []custody.Disks) {
+// It returns nil if it cannot find their vouchers. If reread names a shard, it asks only that one's replicas.
+func (s *Store) countCopies(
+	ctx context.Context, state *rules.State, r *round.Round, reread *int,
+) (copies []custody.Disks) {
 	results, isVouchedFor := s.vouchedResults(ctx, state, r.Number)
 	if !isVouchedFor {
 		return nil
@@ -130,13 +141,18 @@ func (s *Store) countCopies(ctx context.Context, state *rules.State, r *round.Ro
 	nodes := slices.DeleteFunc(slices.Clone(state.Nodes), func(node round.Node) bool {
 		return len(r.ShardsOf(node.Name)) == 0 || state.Revoked.Has(round.RevocationOfNode(node.Name))
 	})
-	ctx, cancel := context.WithTimeout(ctx, timing.ProbeTimeout)
+	patience := timing.ProbeTimeout
+	if reread != nil {
+		nodes = slices.DeleteFunc(nodes, func(node round.Node) bool { return !r.ResultReplicas[*reread].Has(node.Name) })
+		patience = timing.Transfer
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	for answer := range peers.All(ctx, nodes, func(ctx context.Context, node round.Node) ([]round.Hash, error) {
 		if node.Name == s.self {
-			return s.HeldResults(r.Number), nil
+			return s.HeldResults(r.Number, reread), nil
 		}
-		return s.fetcher.peers.HeldResults(ctx, node, r.Number)
+		return s.fetcher.peers.HeldResults(ctx, node, r.Number, reread)
 	}) {
 		for index, result := range results {
 			hasBoth := slices.Contains(answer.Value, result.Sum) && slices.Contains(answer.Value, result.Aggregate)

@@ -140,7 +140,7 @@ func (x *cluster) FinalSums(context.Context, round.Node, round.Number, int) (map
 	return nil, errors.ErrUnsupported
 }
 
-func (x *cluster) HeldResults(context.Context, round.Node, round.Number) ([]round.Hash, error) {
+func (x *cluster) HeldResults(context.Context, round.Node, round.Number, *int) ([]round.Hash, error) {
 	return nil, errors.ErrUnsupported
 }
 

@@ -246,7 +246,15 @@ func (s *Server) finalSums(c *call) error {
 }
 
 func (s *Server) heldResults(c *call) error {
-	return c.sendJSON(s.Node.Blobs.HeldResults(c.round), nil)
+	return c.sendJSON(s.Node.Blobs.HeldResults(c.round, nil), nil)
+}
+
+func (s *Server) rereadResults(c *call) error {
+	bytes := s.fileSize(c, api.Sum) + s.fileSize(c, api.Aggregate)
+	if err := s.hold(c, admission.Request{Use: admission.PeerPiece, Bytes: bytes, Place: 1}); err != nil {
+		return err
+	}
+	return c.sendJSON(s.Node.Blobs.HeldResults(c.round, &c.shard), nil)
 }
 
 func (s *Server) testimony(c *call) error { return c.testify(s.Node) }

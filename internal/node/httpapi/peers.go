@@ -179,9 +179,9 @@ func (p *Peers) Holding(ctx context.Context, of round.Node) (*round.Holding, err
 }
 
 // HeldResults implements aggregator.Peers. It tries even a suspect node.
-func (p *Peers) HeldResults(ctx context.Context, of round.Node, n round.Number) ([]round.Hash, error) {
+func (p *Peers) HeldResults(ctx context.Context, of round.Node, n round.Number, reread *int) ([]round.Hash, error) {
 	conn, _ := p.conn(of)
-	return conn.HeldResults(ctx, n)
+	return conn.HeldResults(ctx, n, reread)
 }
 
 // Held implements aggregator.Peers.

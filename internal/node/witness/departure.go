@@ -162,7 +162,7 @@ func (w *Service) WitnessesOfReceipt() int {
 
 // hasStoppedWitnessing is true while this node drains, so that what it tells the others is all there will be.
 func (w *Service) hasStoppedWitnessing() bool {
-	return w.View.FirstState().DrainOrder(w.self) != 0 && w.Witnesses() == round.MostWitnesses
+	return (w.mayBeDraining() || w.View.FirstState().DrainOrder(w.self) != 0) && w.Witnesses() == round.MostWitnesses
 }
 
 // checkDepartures refuses the lists of an inquiry that is done, if a node that has left may have known better.

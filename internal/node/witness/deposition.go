@@ -52,6 +52,20 @@ type depositions struct {
 	lastClose       atomic.Pointer[provenClose]
 	// patienceEnds is set while only drainPatience holds a drain up. The inquiries' lock guards it.
 	patienceEnds time.Time
+	toldOfDrain  atomic.Pointer[toldOfDrain]
+}
+
+// toldOfDrain is another node's word that this one is draining, with the end of that node's orders.
+type toldOfDrain struct {
+	orders round.Position
+	at     time.Time
+}
+
+// mayBeDraining believes that word only until this node has those orders, or has had the time to ask for them.
+func (w *Service) mayBeDraining() bool {
+	state, _ := w.View.State()
+	told := w.depositions.toldOfDrain.Load()
+	return told != nil && time.Since(told.at) < 2*greetAgainAfter && !state.Extends(told.orders)
 }
 
 // askAll is for a damaged note, and for a departure that another node tells of and the ledger does not show.
@@ -105,7 +119,8 @@ func (w *Service) IsCollecting() bool {
 	for _, node := range nodes {
 		name := node.Name
 		peer, counts := roll[name]
-		if saved[name].DrainOrder < first.DrainOrder(name) && !(peer.IsLost && in.saved[name].IsLost) {
+		isStillLost := peer.IsLost && in.saved[name].IsLost && !in.answering[name]
+		if saved[name].DrainOrder < first.DrainOrder(name) && !isStillLost {
 			isAnyUnheard = true
 			isWitnessUnheard = isWitnessUnheard || counts && !first.Revoked.Bars(in.known[name].By)
 		}
@@ -147,8 +162,13 @@ func (w *Service) collectOnce(ctx context.Context) (isIdle bool) {
 	var heard []round.NodeName
 	if len(nodes) > 0 {
 		question := &api.Inquiry{Word: w.ownWord(), Orders: w.Orders.End(), WantsHandover: true}
+		for _, node := range nodes {
+			if w.View.FirstState().DrainOrder(node.Name) != 0 {
+				question.Draining = append(question.Draining, node.Name)
+			}
+		}
 		answers := w.ask(ctx, nodes, question)
-		defer w.noteReturns(nodes, answers)
+		defer w.noteReturns(nodes)
 		for i, answer := range answers {
 			if answer == nil || answer.IsInDoubt || isTooLarge(answer.Handover) {
 				continue

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/node/witness/decide"
@@ -112,7 +113,9 @@ func (w *Service) hear(from round.NodeName, word api.Word) {
 	before, isKnown := in.known[from]
 	met := acquaintance{URL: word.URL, Orders: len(state.Orders), By: word.Commitment.By}
 	// Its removal may be under way because it was lost, so that mark stays for the moment until its deposition.
-	met.IsLost = before.IsLost && (*w.depositions.saved.Load())[from].DrainOrder < state.DrainOrder(from)
+	// A node that this one has never heard of would have been passed over in the same way.
+	wasAway := before.IsLost || !isKnown && !slices.Contains(w.Orders.KitNames(), from)
+	met.IsLost = wasAway && (*w.depositions.saved.Load())[from].DrainOrder < state.DrainOrder(from)
 	if len(met.URL) <= maxURLBytes && (!isKnown || met != before) {
 		in.known[from] = met
 		w.Blobs.Stored.Raise() // so that it is noted on the disk
@@ -156,6 +159,9 @@ func (w *Service) Testify(from round.NodeName, q *api.Inquiry) (*api.Testimony, 
 	t.SinceRestore = w.View.Ledger.SinceRestore.Load()
 	_, t.IsOutOfTouch = w.View.OutOfTouch()
 	t.HasPublished = q.GivenUp != 0 && w.hearGivenUp(from, q.Commitment.By, q.GivenUp)
+	if slices.Contains(q.Draining, w.self) {
+		w.depositions.toldOfDrain.Store(&toldOfDrain{q.Orders, time.Now()})
+	}
 	if q.WantsHandover {
 		t.Handover = w.handoverFor(from)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/sealedsum/sealedsum/internal/node/blobs/blobstest"
@@ -196,6 +197,83 @@ func TestADrainingNodeThatComesBackStaysLostUntilItsDeposition(t *testing.T) {
 		}
 		if a.RunLoops(a.collectDepositions); a.roll(nil, nil)[b.self].IsLost {
 			t.Error("it has answered, and still counts as lost")
+		}
+	})
+}
+
+// The operator's command was told that the drain may end, and the node comes back just before its removal.
+func TestALostNodeThatReturnsWithoutItsLastDepositionMakesNobodyWait(t *testing.T) {
+	for why, spoil := range map[string]func(*api.Testimony){
+		"it has not heard of its drain": func(answer *api.Testimony) { answer.Handover = nil },
+		"it has a damaged note":         func(answer *api.Testimony) { answer.IsInDoubt = true },
+	} {
+		t.Run(why, func(t *testing.T) {
+			withFive(t, func(x *cluster, a, _, _, leaving *node) {
+				x.nodes.Delete(round.NodeName("e"))
+				isBack := new(atomic.Bool)
+				a.Peers = askedVia(func(of round.Node, q *api.Inquiry) (*api.Testimony, error) {
+					if of.Name == leaving.self && !isBack.Load() {
+						return nil, errBroken
+					}
+					answer, err := a.Testimony(x.Context(), of, q)
+					if of.Name == leaving.self && err == nil {
+						spoil(answer)
+					}
+					return answer, err
+				})
+				a.RunLoops(a.collectDepositions, a.callRolls, a.report)
+				x.Order(policy.Instruction{Drain: leaving.self})
+				for range 3 { // as the operator's command asks
+					a.IsCollecting()
+					pass(2 * timing.SlowRetry)
+				}
+				if a.IsCollecting() {
+					t.Fatal("the drain never ends")
+				}
+				isBack.Store(true)
+				if pass(2 * timing.SlowRetry); !a.IsCollecting() {
+					t.Error("the node answers again, and the drain should wait for its deposition")
+				}
+				x.remove(leaving)
+				x.Receive(0)
+				x.Step()
+				a.StoreResults(nil, 0, 1)
+				x.ExpectAfter(0, "the voucher", a.vouches)
+			})
+		})
+	}
+}
+
+func TestADrainingNodeThatIsFirstMetJustBeforeItsRemovalMakesNobodyWait(t *testing.T) {
+	withCluster(t, 6, nil, func(x *cluster) {
+		x.start("b")
+		x.start("c")
+		x.start("e")
+		a := x.start("a")
+		a.askAll()
+		x.nodes.Delete(round.NodeName("e"))
+		x.Order(policy.Instruction{Drain: "d"})
+		must.Get(a.View.Fresh(x.Context()))
+		leaving := x.start("d")
+		leaving.askAll()
+		x.remove(leaving)
+		x.Receive(0)
+		x.Step()
+		a.vouchAndStop()
+	})
+}
+
+func TestANodeThatIsToldOfItsDrainConfirmsNothingWhileItLooksForTheOrder(t *testing.T) {
+	withFive(t, func(x *cluster, a, b, _, _ *node) {
+		x.Receive(0)
+		told := &api.Inquiry{
+			Word: a.ownWord(), Orders: round.Position{Count: 9}, WantsHandover: true, Draining: []round.NodeName{b.self},
+		}
+		if must.Get(b.Testify(a.self, told)); b.confirm("bank-0") == nil {
+			t.Error(noDroppedReceipt + ": the other node may count it as lost, and would not hear of this receipt")
+		}
+		if pass(2 * greetAgainAfter); b.confirm("bank-0") != nil {
+			t.Error("one false word stops the node for good")
 		}
 	})
 }

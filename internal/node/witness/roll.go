@@ -214,13 +214,15 @@ func (w *Service) noteLoss(asked []round.Node, answers []*api.Testimony, wordsBe
 	}
 }
 
-// noteReturns clears the marks that hear has left on draining nodes.
-func (w *Service) noteReturns(asked []round.Node, answers []*api.Testimony) {
-	first, in := w.View.FirstState(), &w.inquiries
+// noteReturns clears the marks that hear has left on draining nodes, once they have given their last deposition.
+// Any other answer comes from one that has a damaged note or has just been told of its drain, and confirms no receipt.
+func (w *Service) noteReturns(asked []round.Node) {
+	first, in, saved := w.View.FirstState(), &w.inquiries, *w.depositions.saved.Load()
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	for i, node := range asked {
-		if met := in.known[node.Name]; answers[i] != nil && met.IsLost && first.DrainOrder(node.Name) != 0 {
+	for _, node := range asked {
+		met, drain := in.known[node.Name], first.DrainOrder(node.Name)
+		if met.IsLost && drain != 0 && saved[node.Name].DrainOrder == drain {
 			met.IsLost = false
 			in.known[node.Name] = met
 			w.Blobs.Stored.Raise() // so that it is noted on the disk

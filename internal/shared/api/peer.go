@@ -65,8 +65,13 @@ func (c *Conn) Holding(ctx context.Context) (*round.Holding, error) {
 }
 
 // HeldResults asks another node for the hashes of a round's sums and aggregates that are sound on its disk.
-func (c *Conn) HeldResults(ctx context.Context, n round.Number) ([]round.Hash, error) {
-	held, err := callFor[[]round.Hash](ctx, c, http.MethodGet, fmt.Sprintf("/v1/peer/rounds/%d/results", n), nil)
+// If reread names a shard, the node speaks only of that one, and reads it first.
+func (c *Conn) HeldResults(ctx context.Context, n round.Number, reread *int) ([]round.Hash, error) {
+	path := fmt.Sprintf("/v1/peer/rounds/%d/results", n)
+	if reread != nil {
+		path = fmt.Sprintf("/v1/peer/rounds/%d/shards/%d/results", n, *reread)
+	}
+	held, err := callFor[[]round.Hash](ctx, c, http.MethodGet, path, nil)
 	return *held, err
 }
 
@@ -123,6 +128,8 @@ type Inquiry struct {
 	Vouched *Vouched `json:"vouched,omitempty"`
 	// WantsHandover is set by a node that has started, has seen another leave, or has damaged notes.
 	WantsHandover bool `json:"wants_handover,omitempty"`
+	// Draining goes with that. It names the nodes that should confirm no more receipts, though their view may lag.
+	Draining []round.NodeName `json:"draining,omitempty"`
 	// Handover is set by a node that is about to stop. It then asks for the other's, and for nothing else.
 	Handover Handover `json:"handover,omitempty"`
 }
