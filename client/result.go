@@ -5,6 +5,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"sync/atomic"
 
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
 	"github.com/sealedsum/sealedsum/internal/bank/receive"
@@ -13,6 +14,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
+	"github.com/sealedsum/sealedsum/internal/shared/residue"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -84,9 +86,9 @@ func (b *Bank) receive(ctx context.Context, p *remote.Publication, key *ckks.Key
 		return 0, b.complain(ctx, m.Round, record.Forged, err)
 	}
 	if undecryptable != nil {
-		return receiver.counter.total, b.complain(ctx, m.Round, record.Undecryptable, undecryptable)
+		return receiver.bytes(), b.complain(ctx, m.Round, record.Undecryptable, undecryptable)
 	}
-	return receiver.counter.total, nil
+	return receiver.bytes(), nil
 }
 
 // firstPartOf guesses what the download of round n will begin with.
@@ -100,8 +102,10 @@ func (b *Bank) firstPartOf(n round.Number) api.Part {
 // countingReceiver reports the progress of a download, which grows if the low bits are not enough.
 type countingReceiver struct {
 	*receive.Receiver
-	counter    *progressCounter
-	wholeBytes int64
+	counter *progressCounter
+	params  *residue.Params
+	// hasManyMasks is set once a shard has come with a mask for each ciphertext, or with none.
+	hasManyMasks *atomic.Bool
 }
 
 func newCountingReceiver(
@@ -109,7 +113,15 @@ func newCountingReceiver(
 ) countingReceiver {
 	params := key.Params()
 	first := int64(params.Ciphertexts()) * int64(r.FirstPart().BytesEach(params, m.LowBits))
-	return countingReceiver{r, &progressCounter{total: first, report: report}, params.WholeAggregateBytes()}
+	return countingReceiver{r, &progressCounter{total: first, report: report}, params, new(atomic.Bool)}
+}
+
+// bytes is the size of a download that has ended.
+func (r countingReceiver) bytes() int64 {
+	if r.hasManyMasks.Load() {
+		return r.counter.total
+	}
+	return min(r.counter.total, r.params.WholeDownloadBytes())
 }
 
 func (r countingReceiver) Resume(part api.Part) []int {
@@ -122,13 +134,16 @@ func (r countingReceiver) Resume(part api.Part) []int {
 
 func (r countingReceiver) Take(part api.Part, shard int, data []byte) error {
 	defer r.counter.add(len(data))
+	if mask, _ := r.params.CutMask(data); mask == nil {
+		r.hasManyMasks.Store(true)
+	}
 	return r.Receiver.Take(part, shard, data)
 }
 
 func (r countingReceiver) NeedsHighBits() bool {
 	needsMore := r.Receiver.NeedsHighBits()
 	if needsMore {
-		r.counter.total = r.wholeBytes // no shard is under way
+		r.counter.total = r.params.WholeAggregateBytes() // no shard is under way
 	}
 	return needsMore
 }

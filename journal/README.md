@@ -87,6 +87,7 @@ Entries are not updated when later work changes a figure or [a word](places.md#o
 | [fewer-round-trips](fewer-round-trips.md) | every trip between sites in a submit and a close, and why the promises hold without the reads that were removed |
 | [paused-at-the-close](paused-at-the-close.md) | why the slowest banks lost two seconds more than the election took |
 | [catching-up](catching-up.md) | shortcuts in the chain of manifests, and limits on what a node may send a bank |
+| [one-mask](one-mask.md) | a `standard` download of 14 MB in place of 34 |
 | [low-bits](low-bits.md) | a bank downloads only the bits that it cannot work out from the last average |
 | [orderly-download](orderly-download.md) | one connection to a node in a crowd, two ideas that did not pay, and the end of the cache |
 | [list-of-banks](list-of-banks.md) | compressing the list of banks, and going on with a shard at another replica |

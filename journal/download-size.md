@@ -1,6 +1,6 @@
 # The smallest download
 
-**Since then:** Both formats have changed. `compact` [sends no masks at all](one-time-keys.md), and `standard` lost its random signs, [which were unsafe](worst-case-values.md).
+**Since then:** Both formats have changed. `compact` [sends no masks at all](one-time-keys.md), and `standard` lost its random signs, [which were unsafe](worst-case-values.md), and now [sends one mask](one-mask.md).
 
 **Problem.** After the close 300 banks fetch the aggregate at the same instant, so its size is most of their wait. The first
 format (6e838fb) already switched the body and the mask to separate power-of-two widths, under a probabilistic bound. It

@@ -170,7 +170,13 @@ func (r reader) FirstPart() api.Part {
 }
 
 func (r reader) Take(part api.Part, shard int, data []byte) error {
-	r.note(func(traffic *Traffic) { traffic.AggregateBytes += int64(len(data)) })
+	needed := len(data)
+	if mask, bodies := r.Key.Params().CutMask(data); mask != nil {
+		if needed = len(bodies) * len(bodies[0]); shard == 0 {
+			needed += len(mask)
+		}
+	}
+	r.note(func(traffic *Traffic) { traffic.AggregateBytes += int64(needed) })
 	return r.Result.takeShard(part, shard, data)
 }
 

@@ -103,8 +103,11 @@ func (tr transport) send(req *http.Request) (*http.Response, history.Outcome, er
 		t.Add(history.Event{Op: history.Plaintext, Bank: t.Name, Note: req.URL.String()})
 	}
 	// A refusal's bytes are no progress. If they counted, a run whose aggregate was lost would never give up.
-	isShard := isAggregate(req) && resp.StatusCode < http.StatusMultipleChoices
-	resp.Body = &linkReader{resp.Body, req.Context(), &t.down, func(n int) { t.countDown(n, isShard) }}
+	var fileBytes int64
+	if isAggregate(req) && resp.StatusCode < http.StatusMultipleChoices {
+		fileBytes = api.FileBytes(resp)
+	}
+	resp.Body = &linkReader{resp.Body, req.Context(), &t.down, t.countDown(resp.ContentLength, fileBytes)}
 	outcome := t.outcomeOf(resp)
 	if outcome == history.OK && isPiece(req) {
 		t.overheard.Store(&hashesOf(req)[0])
@@ -151,10 +154,16 @@ func (t *Turn) countUp(n int, isPiece bool) {
 	})
 }
 
-func (t *Turn) countDown(n int, isAggregate bool) {
-	t.note(func(traffic *Traffic) { traffic.DownBytes += int64(n) })
-	if isAggregate {
-		t.Downloaded.Add(int64(n))
+// countDown returns the counter of an answer of some length, which stands for so many bytes of the aggregate.
+func (t *Turn) countDown(length, fileBytes int64) func(n int) {
+	var read, counted int64
+	return func(n int) {
+		t.note(func(traffic *Traffic) { traffic.DownBytes += int64(n) })
+		if read += int64(n); length > 0 {
+			done := read * fileBytes / length
+			t.Downloaded.Add(done - counted)
+			counted = done
+		}
 	}
 }
 

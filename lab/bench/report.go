@@ -175,7 +175,7 @@ func (r *Report) summarise() {
 func (m *mergedRound) measure() RoundReport {
 	r := RoundReport{
 		Round: m.Number, Published: m.manifest != nil, LeftOut: []string{}, Usage: m.Usage,
-		UpdateBytes: m.params.WholeUpdateBytes(), AggregateBytes: m.params.WholeAggregateBytes(),
+		UpdateBytes: m.params.WholeUpdateBytes(), AggregateBytes: m.params.WholeDownloadBytes(),
 		Refusals: map[refusal.Code]int{}, WireRefusals: map[refusal.Code]int{},
 	}
 	if !math.IsInf(m.ideal.close, 1) {

@@ -156,7 +156,7 @@ func (l *load) fetch(ctx context.Context, b *actor.Bank, e *history.Event) error
 	if got := len(aggregate.Values) + len(aggregate.Totals); got != l.key.Plan().Parameters {
 		return refusal.New(refusal.VerificationFailed, "the aggregate has %d values", got)
 	}
-	switch whole := l.key.Params().WholeAggregateBytes(); {
+	switch whole := l.key.Params().WholeDownloadBytes(); {
 	case aggregate.Bytes < whole:
 		e.What = history.Low
 	case firstBytes < whole:

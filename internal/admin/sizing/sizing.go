@@ -175,7 +175,7 @@ func (l Load) on(nodes int) Cluster {
 	partial := taken * float64(p.SumBytes())
 	isLarge := partial > place.LargeSumBytes
 	in := stored / l.UploadWindow.Seconds()
-	served := (banks*taken*float64(p.ShrunkBytes())/round.ActiveReplicas +
+	served := (banks*taken*float64(p.ShrunkBodyBytes())/round.ActiveReplicas +
 		float64(l.Banks)*float64(l.Banks)*shortEntryBytes/float64(nodes-nodes/round.Replicas)) / l.DownloadWindow.Seconds()
 	c := Cluster{
 		Nodes: max(nodes, voters), Groups: len(groups), Shards: len(results), Machine: m, isLarge: isLarge,

@@ -19,8 +19,8 @@ const NonceBytes = 12
 // Encryptor makes one encryption of one bank's update. It is safe for
 // concurrent use.
 //
-// In the compact profile it holds a key that must never encrypt twice: the
-// difference of the two ciphertexts would be the difference of their values.
+// It holds a key that must never encrypt one place twice: the difference
+// of the two ciphertexts would be the difference of their values.
 // So an Encryptor draws its own nonce, there is no way to make another with the
 // same one, and it encrypts each ciphertext only once. A retry sends the same
 // bytes again or starts a new Encryptor.
@@ -33,6 +33,7 @@ type Encryptor struct {
 	secret    ring.Poly       // compact: the upload's key, transformed
 	narrowKey *narrow.Factors // differences: the upload's key
 	markers   []float64       // standard: one for each ciphertext
+	halves    [2]halfKeys     // standard
 }
 
 // NewEncryptor starts a new encryption of a bank's update at the given weight.
@@ -41,7 +42,7 @@ func (r *Round) NewEncryptor(bank string, weight uint64) *Encryptor {
 	if r.key.panel != nil {
 		e.err = errHasHolders
 	} else if r.key.plan.Profile == plan.Standard {
-		e.markers = make([]float64, r.key.params.Ciphertexts())
+		e.markers, e.halves = make([]float64, r.key.params.Ciphertexts()), r.key.drawHalfKeys()
 		r.addMarkers(e.markers, bank, 1)
 	} else {
 		e.setKey(r.keySum([]Contributor{{bank, weight, e.nonce}}))

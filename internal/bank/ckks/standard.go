@@ -30,50 +30,65 @@ func (r *Round) addMarkers(markers []float64, bank string, portion float64) {
 	}
 }
 
+// halfKeys is what one half of a pair has in common with that half of every other pair in an upload. Each pair has a
+// secret key of its own, so it is a recipient of its own, and one ephemeral key may serve them all. Their masks are
+// then equal, and so are those of the sum, which banks download only once (journal/one-mask.md).
+type halfKeys struct {
+	publicMask, ephemeral ring.Poly // transformed
+	mask                  ring.Poly // ephemeral*publicMask + noise
+}
+
+func (k *Key) drawHalfKeys() (halves [2]halfKeys) {
+	r, random, w := k.ring(), freshKeystream(), k.workspace()
+	defer k.workspaces.Put(w)
+	for i := range halves {
+		h := halfKeys{r.NewPoly(), r.NewPoly(), r.NewPoly()}
+		ring.NewUniformSampler(random, r).Read(h.publicMask)
+		sampleTernary(r, h.ephemeral, random)
+		sampleNoise(w.terms, random, w.random)
+		productPlusTerms(r, h.mask, h.publicMask, h.ephemeral, w.terms)
+		halves[i] = h
+	}
+	return halves
+}
+
 // encryptStandard is public-key encryption of each half of w.values:
 // (body, mask) = ephemeral*(public key) + (message + noise, noise).
 func (e *Encryptor) encryptStandard(w *workspace, dst []byte, index int) error {
 	k, r, random := e.round.key, e.round.key.ring(), freshKeystream()
 	w.values[k.plan.ValuesPerCiphertext] = e.markers[index]
-	e.round.makePublicKey(w, index, random)
+	secret, n := w.product, len(w.slots)
+	e.round.secretKey(r, secret, index)
 
-	ephemeral, n := w.product, len(w.slots)
 	var rows [][]uint64
-	for half := range 2 {
+	for half, keys := range e.halves {
 		for i, v := range w.values[half*n:][:n] {
 			w.slots[i] = complex(v, 0)
 		}
 		if err := k.encoder.IFFT(w.slots, k.scheme.LogMaxSlots()); err != nil {
 			return fmt.Errorf("encoding ciphertext %d: %w", index, err)
 		}
-		body, mask := w.pair[2*half], w.pair[2*half+1]
-		sampleTernary(r, ephemeral, random)
+		makePublicBody(r, w, keys.publicMask, secret, random)
 
 		sampleNoise(w.terms, random, w.random)
 		for i, c := range w.slots {
 			w.terms[i] += int64(math.RoundToEven(real(c) * k.plan.Scale))
 			w.terms[i+n] += int64(math.RoundToEven(imag(c) * k.plan.Scale))
 		}
-		productPlusTerms(r, body, w.publicBody, ephemeral, w.terms)
-		sampleNoise(w.terms, random, w.random)
-		productPlusTerms(r, mask, w.mask, ephemeral, w.terms)
-		rows = append(append(rows, body.Coeffs...), mask.Coeffs...)
+		productPlusTerms(r, w.bodies[half], w.publicBody, keys.ephemeral, w.terms)
+		rows = append(append(rows, w.bodies[half].Coeffs...), keys.mask.Coeffs...)
 	}
 	k.params.PackUpload(dst, rows)
 	return nil
 }
 
-// makePublicKey sets w.mask to a uniform polynomial, and w.publicBody to
-// noise - mask*key. Both are transformed.
-func (r *Round) makePublicKey(w *workspace, index int, random keystream) {
-	in, secret := r.key.ring(), w.product
-	r.secretKey(in, secret, index)
-	ring.NewUniformSampler(random, in).Read(w.mask)
+// makePublicBody sets w.publicBody to noise - mask*secret. All three are transformed.
+func makePublicBody(r *ring.Ring, w *workspace, mask, secret ring.Poly, random keystream) {
 	sampleNoise(w.terms, random, w.random)
 	w.publicBody.Zero()
-	addIntegers(in, w.publicBody, w.terms)
-	toValues(in, w.publicBody)
-	in.MulCoeffsMontgomeryThenSub(w.mask, secret, w.publicBody)
+	addIntegers(r, w.publicBody, w.terms)
+	toValues(r, w.publicBody)
+	r.MulCoeffsMontgomeryThenSub(mask, secret, w.publicBody)
 }
 
 // productPlusTerms sets out to the coefficients of a*ternary + terms. Both

@@ -217,3 +217,26 @@ func TestNoStandardKeyServesTwice(t *testing.T) {
 		}
 	}
 }
+
+func TestAStandardSumHasOneMaskAndNoTwoBodiesCancel(t *testing.T) {
+	k := smallKey(plan.Standard)
+	mask, bodies := k.params.CutMask(runRound(k, []uint64{3, 50, 700}, smallValues).shrunk)
+	if mask == nil || len(bodies) < 2 {
+		t.Fatalf("%d of %d ciphertexts have one mask", len(bodies), k.params.Ciphertexts())
+	}
+	// Under one key and one mask, two bodies would differ only by their noise and their markers.
+	upload, _ := encryptUpdate(thisRound(k), "bank", 1, make([]float32, k.plan.Parameters))
+	halves, q := slices.Collect(slices.Chunk(upload, k.params.UploadBytes()/2)), k.plan.Residue.Primes[0]
+	for i, half := range halves {
+		for j, other := range halves[:i] {
+			var distance float64
+			second := body(k, other)
+			for n, x := range body(k, half) {
+				distance += math.Abs(math.Remainder(float64(x)-float64(second[n]), float64(q)))
+			}
+			if mean := distance / float64(q) / float64(k.ring().N()); mean < 0.22 {
+				t.Errorf("halves %d and %d differ by %.3f of the modulus, and random ones by 0.25", j, i, mean)
+			}
+		}
+	}
+}

@@ -18,7 +18,7 @@ type workspace struct {
 	// Only the standard profile uses these.
 	slots      []complex128
 	publicBody ring.Poly
-	pair       []ring.Poly // the body and the mask of each ring ciphertext
+	bodies     [2]ring.Poly // of each half of a pair
 }
 
 // workspace takes one from the pool, to which the caller returns it.
@@ -33,7 +33,7 @@ func (k *Key) workspace() *workspace {
 	}
 	if k.plan.Profile == plan.Standard {
 		w.slots, w.publicBody = make([]complex128, n/2), r.NewPoly()
-		w.pair = []ring.Poly{r.NewPoly(), r.NewPoly(), r.NewPoly(), r.NewPoly()}
+		w.bodies = [2]ring.Poly{r.NewPoly(), r.NewPoly()}
 	}
 	return w
 }

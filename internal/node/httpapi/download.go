@@ -18,6 +18,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/residue"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
@@ -167,23 +168,23 @@ func aggregate(part api.Part) func(*Server, *call) error {
 		if err := s.holdDownload(c, bytes); err != nil {
 			return err
 		}
-		if len(c.shards) == 1 {
-			var buf []byte
-			if part == api.Aggregate && bytes > 0 && !s.isShared(c) {
-				buf = c.buffer()
-			}
-			return c.sendRest(s.shardFor(c.Context(), c, buf, c.shard, part))
+		var buf []byte
+		if len(c.shards) == 1 && part == api.Aggregate && bytes > 0 && !s.isShared(c) {
+			buf = c.buffer()
 		}
 		var files [][]byte
 		for _, shard := range c.shards {
-			file, err := s.shardFor(c.Context(), c, nil, shard, part)
+			file, err := s.shardFor(c.Context(), c, buf, shard, part)
 			if err != nil {
 				return err
 			}
 			files = append(files, file)
 		}
-		c.send(http.StatusOK, "application/octet-stream", files...)
-		return nil
+		var params *residue.Params
+		if r := s.state().Rounds[c.round]; r != nil && part == api.Aggregate {
+			params = r.Params
+		}
+		return c.sendShards(params, files...)
 	}
 }
 
@@ -199,17 +200,18 @@ func (s *Server) shardFor(ctx context.Context, c *call, buf []byte, shard int, p
 // buffer is the memory of the call's last lease.
 func (c *call) buffer() []byte { return c.leases[len(c.leases)-1].Buffer() }
 
-// sendRest is sendBytes for a reader who may have the start already, from a replica that it has left.
-// HTTP lets a server answer any other kind of range with the whole file.
-func (c *call) sendRest(data []byte, err error) error {
-	var held int
-	asked := c.Header.Get("Range")
+// sendShards leaves out what a reader has already: the start of a single file, from a replica that it has left, or
+// the mask of ciphertexts whose format is given. HTTP lets a server answer any other kind of range with the whole.
+func (c *call) sendShards(params *residue.Params, files ...[]byte) error {
+	status, held, asked := http.StatusOK, 0, c.Header.Get("Range")
 	_, _ = fmt.Sscanf(asked, api.RestFrom, &held) // the next line checks what it has read
-	if err != nil || asked != fmt.Sprintf(api.RestFrom, held) || held <= 0 || held >= len(data) {
-		return c.sendBytes(data, err)
+	if size := len(files[0]); len(files) == 1 && asked == fmt.Sprintf(api.RestFrom, held) && held > 0 && held < size {
+		c.w.Header().Set("Content-Range", fmt.Sprintf("bytes %d-%d/%d", held, size-1, size))
+		status, files = http.StatusPartialContent, [][]byte{files[0][held:]}
+	} else if params != nil {
+		files = api.WithOneMask(c.Header, c.w.Header(), params, files...)
 	}
-	c.w.Header().Set("Content-Range", fmt.Sprintf("bytes %d-%d/%d", held, len(data)-1, len(data)))
-	c.send(http.StatusPartialContent, "application/octet-stream", data[held:])
+	c.send(status, "application/octet-stream", files...)
 	return nil
 }
 

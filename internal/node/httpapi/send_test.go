@@ -56,7 +56,7 @@ func TestALongListOfBanksCostsLittleMoreThanItsNonces(t *testing.T) {
 
 func TestAReaderIsSentOnlyWhatItLacksOfAShard(t *testing.T) {
 	shard := []byte("0123456789")
-	node := &answering{handle: func(c *call) error { return c.sendRest(shard, nil) }}
+	node := &answering{handle: func(c *call) error { return c.sendShards(nil, shard) }}
 	for held, wantSent := range map[string]int{"": 10, "0": 9, "012345678": 1, "as long as": 10, "far too long": 10} {
 		got, err := node.dial().Shard(t.Context(), 1, 0, api.Low, append(make([]byte, 0, 12), held...))
 		if !bytes.Equal(got, shard) || node.sent != wantSent {

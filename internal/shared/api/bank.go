@@ -247,15 +247,25 @@ func (c *Conn) getShards(ctx context.Context, n round.Number, shards string, par
 		}
 		return data, nil
 	}
-	if len(buf) > 0 {
+	held := c.mask.Load()
+	switch {
+	case len(buf) > 0:
 		request.Header = http.Header{"Range": {fmt.Sprintf(RestFrom, len(buf))}}
+	case held != nil:
+		request.Header = http.Header{headerMask: {held.hash}}
+	case part == Aggregate:
+		request.Header = http.Header{headerMask: {noMask}}
 	}
-	err := c.Do(ctx, request, func(resp *http.Response) error {
+	err := c.Do(ctx, request, func(resp *http.Response) (err error) {
 		if resp.StatusCode != http.StatusPartialContent {
 			buf = buf[:0]
 		}
-		if resp.ContentLength < 0 || resp.ContentLength > int64(cap(buf)-len(buf)) {
-			return fmt.Errorf("a shard of %d bytes is not what the manifest allows", resp.ContentLength)
+		if bytes := FileBytes(resp); bytes < 0 || bytes > int64(cap(buf)-len(buf)) {
+			return fmt.Errorf("a shard of %d bytes is not what the manifest allows", bytes)
+		}
+		if shape, hasOneMask := shapeOf(resp); hasOneMask {
+			buf, err = c.readBodies(resp, shape, held, buf)
+			return err
 		}
 		arrived, err := io.ReadFull(resp.Body, buf[len(buf):][:resp.ContentLength])
 		buf = buf[:len(buf)+arrived]

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
@@ -29,6 +30,8 @@ type Conn struct {
 	Founding uint64
 	// CheckNode, if set, may refuse the connection on which an answer has come.
 	CheckNode func(*tls.ConnectionState) error
+
+	mask atomic.Pointer[heldMask]
 }
 
 // HeaderFounding has that number, in hexadecimal.

@@ -205,13 +205,13 @@ func (p *Params) UploadBytes() int { return p.uploadBytes }
 // mask, a sum has exactly the size and the layout of an upload.
 func (p *Params) SumBytes() int { return p.sumBytes }
 
-// ShrunkBytes is the size of one ciphertext as a bank downloads it.
+// ShrunkBytes is the size of one ciphertext of an aggregate.
 func (p *Params) ShrunkBytes() int { return p.rowBytes(p.lit.BodyBits + p.lit.MaskBits) }
 
 // WholeUpdateBytes is the size of all the ciphertexts that a bank sends.
 func (p *Params) WholeUpdateBytes() int64 { return int64(p.Ciphertexts()) * int64(p.UploadBytes()) }
 
-// WholeAggregateBytes is the size of all the ciphertexts that a bank downloads.
+// WholeAggregateBytes is the size of all the ciphertexts of an aggregate.
 func (p *Params) WholeAggregateBytes() int64 { return int64(p.Ciphertexts()) * int64(p.ShrunkBytes()) }
 
 func (p *Params) rowBytes(width int) int { return p.lit.Degree / 8 * width }
