@@ -6,6 +6,7 @@ Nobody but their author has checked these yet. [The journal](../main-path-as-a-w
 | --- | --- |
 | `TestAResultThatHasMovedIsDeletedOnlyWithTheEvidence` | No sum is sent back any more. The case "none can send it" became "one copy has rotted unseen", which the old rule fails |
 | `TestAMovedResultStaysIfACopyIsLostWhileAnotherIsReadBack` | For the same reason it became `TestAMovedResultStaysIfAReplicaRestartsWhileTheOthersRead` |
+| `TestANodeIsUnfitIfOneWriteHangsWhileOthersEnd` | Two mechanisms found such a write after the same minute, and one has gone. The test expects the other's words, in the same seconds |
 | The simulation's `hasMoved` | It is stricter. A lost copy counts only if it was struck after the node asked for it to be read |
 | The simulation's `isIrreplaceable` | It withholds more faults. A node that has asked for those reads, and has had no refusal, is no last copy |
 | The simulation's `findWitnesses` | The operator also revokes a dead node if one was drained in that round, and faults have left fewer than two nodes with its deposition. The known issues already named that wait |

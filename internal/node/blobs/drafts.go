@@ -13,6 +13,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
 // A manifest and the banks' signatures are made from the receipts, and a forger can delete those in the very
@@ -40,10 +41,7 @@ func (s *Store) DraftConsents(state *rules.State, id round.GroupID) error {
 }
 
 func (s *Store) putDraft(n round.Number, name string, data []byte) error {
-	// deleteUnneeded spares the folder meanwhile, or the write would fail as if the disk had.
-	f := Shard{Round: n}.Partial(round.HashOf([]byte(name)))
-	defer s.inventory.forget(func(other File) bool { return other == f })
-	return s.put([]File{f}, func() error { return s.disk.write(draftName(n, name), withChecksum(data)) })
+	return s.putBeside(n, name, func() error { return s.disk.write(draftName(n, name), withChecksum(data)) })
 }
 
 // draft returns nil unless there is a sound one. Callers check what it says.
@@ -91,7 +89,7 @@ func (s *Store) deleteDrafts(n round.Number) error {
 
 // isSoundNow reads a file again, since it may have rotted unseen since it was written.
 func (s *Store) isSoundNow(f File) bool {
-	if !s.Holds(f) {
+	if !s.Holds(f) || s.ReadSilence() > timing.DiskHung {
 		return false
 	}
 	_, err := s.Load(f, nil)

@@ -42,10 +42,7 @@ func (s *Store) NoteFinalSums(id round.GroupID, sums []record.PartialSum) error 
 	if !isNews {
 		return nil
 	}
-	// deleteUnneeded spares the folder meanwhile, or the write would fail as if the disk had.
-	f := Shard{Round: id.Round}.Partial(round.Hash{})
-	defer s.inventory.forget(func(other File) bool { return other == f })
-	return s.put([]File{f}, func() error { return s.finalsNote(id.Round).Write(all) })
+	return s.putBeside(id.Round, "finals", func() error { return s.finalsNote(id.Round).Write(all) })
 }
 
 // FinalSums gives another node the hashes of this one's final sums of a shard, by group.

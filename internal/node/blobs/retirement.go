@@ -41,15 +41,7 @@ func (s *Store) HeldResults(n round.Number, reread *int) []round.Hash {
 	held, r := []round.Hash{}, s.state().Rounds[n]
 	for index := 0; r != nil && index < r.Shards(); index++ {
 		for _, f := range s.resultFilesOf(r, index) {
-			if reread != nil {
-				if index != *reread {
-					continue
-				}
-				if _, err := s.Load(f, nil); err != nil {
-					continue
-				}
-			}
-			if !s.isShedding(f) && s.Holds(f) {
+			if (reread == nil || index == *reread && s.isSoundNow(f)) && !s.isShedding(f) && s.Holds(f) {
 				held = append(held, f.hash)
 			}
 		}

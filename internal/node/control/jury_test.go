@@ -117,7 +117,7 @@ func TestANodeIsUnfitIfOneWriteHangsWhileOthersEnd(t *testing.T) {
 		for second := 1; second <= 80; second++ {
 			pass(time.Second)
 			must.Do(a.Blobs.Notes().Put("other", []byte{1}))
-			if got := a.Problem(); strings.Contains(got, "one write has not ended") != (second > 60 && second <= 75) {
+			if got := a.Problem(); strings.Contains(got, "stuck has hung for") != (second > 60 && second <= 75) {
 				t.Fatalf("after %d s, its problem is %q", second, got)
 			}
 		}
