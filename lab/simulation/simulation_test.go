@@ -79,10 +79,7 @@ func TestCampaign(t *testing.T) {
 	var g errgroup.Group
 	g.SetLimit(*processes)
 	total := map[string]int{}
-	size := uint64(batch)
-	if NewScenario(*first).Runs {
-		size /= 10 // these seeds take about twenty times as long
-	}
+	size := min(*seeds/uint64(8**processes)+1, batch) // so that the processes end at about the same time
 	for from, end := *first, *first+*seeds; from < end; from += size {
 		g.Go(func() error {
 			out, err := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^TestSeeds$", "-test.v", "-test.timeout=15m",
