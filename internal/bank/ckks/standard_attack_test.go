@@ -240,3 +240,26 @@ func TestAStandardSumHasOneMaskAndNoTwoBodiesCancel(t *testing.T) {
 		}
 	}
 }
+
+func TestABankWithAMaskForEachCiphertextSpoilsNothing(t *testing.T) {
+	k := smallKey(plan.Standard)
+	r, values, size := thisRound(k), uniform(0, k.plan), k.params.UploadBytes()
+	usual, bank := encryptUpdate(r, "usual", 1, values)
+	var other []byte
+	for i := range k.params.Ciphertexts() {
+		anew, _ := encryptUpdate(r, "other", 1, values)
+		other = append(other, anew[i*size:][:size]...)
+	}
+	sum := k.params.NewSum(0, k.params.Ciphertexts())
+	sum.Add(usual, 1)
+	sum.Add(other, 1)
+	a := aggregate{banks: []Contributor{bank, {Bank: "other", Weight: 1}}}
+	a.shrunk = must.Get(k.params.Shrink(sum.Bytes(), 2))
+	for _, v := range values {
+		a.average = append(a.average, float64(v))
+	}
+	if mask, _ := k.params.CutMask(a.shrunk); mask != nil {
+		t.Error("different masks were taken for one")
+	}
+	checkAggregate(t, k, a)
+}
