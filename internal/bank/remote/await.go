@@ -21,6 +21,8 @@ const (
 	// pollFor is how long one node is asked to hold a request for a manifest.
 	// Meanwhile it sends pulses, so a node that has stopped is noticed much sooner.
 	pollFor = api.MaxWait * 3 / 5
+	// A bank in a crowd asks for so many times [timing.Crowding], which a node grants while the round is open.
+	crowdingsInPoll = 24
 	// WaitThatMends is long enough to see a round closed in two polls, and then to send a piece again.
 	WaitThatMends = 3 * pollFor
 	// pulseGrace is how late a pulse may be, apart from the network's delay.
@@ -34,7 +36,7 @@ const (
 	// connectWithin is how long a working node takes to accept one, apart from the network's delay.
 	connectWithin = 250 * time.Millisecond
 	// Thousands of banks that go from node to node keep a slow cluster from catching up (journal/a-crowd-that-waits.md).
-	// So from its second failure in a row, one among manyBanks pauses before each wait.
+	// So from its second failure in a row, one among many pauses before each wait.
 	longestPauseAmongMany = 8 * time.Second
 	// Such a bank asks whether its pieces are lost only once a round has been closed for a while, or open for long.
 	closedAmongMany, openAmongMany = timing.Stall, 5 * timing.Idle
@@ -174,7 +176,11 @@ func (w *waiter) poll(ctx context.Context, n round.Number) (err error) {
 			return err
 		}
 	}
-	return w.fetchManifest(ctx, n, w.Detail, min(w.until.Sub(w.env.Now()), pollFor))
+	left, hold := w.until.Sub(w.env.Now()), pollFor
+	if left > api.MaxOpenWait+closedAmongMany+WaitThatMends { // Otherwise it must soon look for lost pieces.
+		hold = max(pollFor, crowdingsInPoll*w.crowding())
+	}
+	return w.fetchManifest(ctx, n, w.Detail, min(left, hold))
 }
 
 // shardsHaveMoved reports, once for each change, that the placement names a node that should be avoided.
@@ -372,7 +378,9 @@ func (w *waiter) heed(ctx context.Context, p api.Pulse, info *api.RoundInfo) {
 	}
 }
 
-func (c *Cluster) isAmongMany() bool { return max(c.dealtBanks, c.lastPlaced().Banks) >= manyBanks }
+func (c *Cluster) isAmongMany() bool {
+	return max(c.dealtBanks, c.lastPlaced().Banks) >= timing.ManyBanks
+}
 
 func (c *Cluster) isFar() bool { return c.nodes.roundTrip() > nearRoundTrip }
 

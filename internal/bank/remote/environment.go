@@ -91,10 +91,6 @@ func (n *network) Dial(a api.Address) Node {
 	return &api.Conn{Conn: n.dialer.Dial(a.URL, config), Model: n.Model(), CheckNode: check}
 }
 
-// slownessAmongMany is what one of manyBanks expects from the start. It makes too few calls to learn that the nodes
-// are busy, and each of its pings and second calls would cost them a handshake (journal/a-crowd-that-waits.md).
-const slownessAmongMany = 1250 * time.Millisecond
-
 // slowness is what load and distance now add to a call. A caller that asked another node any sooner would add to the load.
 func (c *Cluster) slowness() time.Duration {
 	if n, ok := c.env.(*network); ok {
@@ -120,10 +116,16 @@ func New(k *kit.Kit, wrap api.Wrap) *Cluster {
 	env.notices, c.dealtBanks = c.Notices, k.Federation.Founding.Banks
 	if k.Credentials.Self().Role != identity.Bank {
 		c.Detail = record.Full
-	} else if c.dealtBanks >= manyBanks {
-		env.dialer.LeastSlowness = slownessAmongMany
+	} else {
+		// One of many banks makes too few calls to learn that the nodes are busy, and each of its pings and
+		// second calls would cost them a handshake.
+		env.dialer.LeastSlowness = c.crowding()
 	}
 	return c
+}
+
+func (c *Cluster) crowding() time.Duration {
+	return timing.Crowding(c.dealtBanks, len(c.nodes.names()))
 }
 
 // The methods below give access to calls that Node lacks, so they work only on a

@@ -13,14 +13,13 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/quorum"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
 	"github.com/sealedsum/sealedsum/internal/shared/transport"
 )
 
 const (
 	// askAnotherAfter keeps a node that has stopped from holding up every upload for long.
 	askAnotherAfter = 500 * time.Millisecond
-	// manyBanks can overload a node, even if they are refused before the handshake. So each first hears from one node.
-	manyBanks = 1000
 	// After a node has turned the bank away, or all have failed, it asks others less often. A cluster that has no
 	// time even for a handshake is spared for longer still.
 	busyAskAfter, retryAskAfter, crowdedAskAfter = 2 * time.Second, 4 * time.Second, 15 * time.Second
@@ -72,7 +71,7 @@ func (c *Cluster) agreeOnMail(ctx context.Context, q *mailQuery) (round.KeyID, e
 	switch {
 	case q.mustQueue && q.isRetry: // After an outage, thousands of banks come back at once.
 		p.width, p.lateAfter = 1, retryAskAfter
-	case q.mustQueue && c.dealtBanks >= manyBanks:
+	case q.mustQueue && c.dealtBanks >= timing.ManyBanks: // Even refusals before the handshake add up.
 		p.width = 1
 	case len(p.unasked) >= round.NodesForMostWitnesses: // To hear first how many it takes would cost a round trip.
 		p.width = round.MostWitnesses

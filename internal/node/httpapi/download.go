@@ -55,13 +55,7 @@ func (s *Server) manifest(c *call) error {
 	if err := s.holdDownload(c, s.manifestBytes()); err != nil {
 		return err
 	}
-	waitMs, _ := strconv.ParseUint(c.URL.Query().Get("wait_ms"), 10, 32)
-	waiting := func(*rules.State) time.Duration { return api.MaxWait }
-	if c.URL.Query().Get("pulse") == "1" {
-		waiting = func(state *rules.State) time.Duration { return s.pulse(c, state) }
-	}
-	m, err := s.Node.Download.AwaitManifest(c.Context(), c.round,
-		min(time.Duration(waitMs)*time.Millisecond, api.MaxWait), waiting)
+	m, err := s.awaitManifest(c)
 	if err == nil {
 		err = s.Node.View.Authorize(c.Context(), c.caller) // it may have been revoked while it waited
 	}
@@ -78,6 +72,22 @@ func (s *Server) manifest(c *call) error {
 		}
 	}
 	return c.sendManifest(m, detail, s.shardWith(c, m))
+}
+
+// awaitManifest waits in steps, and ends after the first that finds the round closed. Its bank may have to send a
+// lost piece again.
+func (s *Server) awaitManifest(c *call) (*blobs.Manifest, error) {
+	waitMs, _ := strconv.ParseUint(c.URL.Query().Get("wait_ms"), 10, 32)
+	longest, waiting := api.MaxWait, func(*rules.State) time.Duration { return api.MaxWait }
+	if c.URL.Query().Get("pulse") == "1" {
+		longest, waiting = api.MaxOpenWait, func(state *rules.State) time.Duration { return s.pulse(c, state) }
+	}
+	for left := min(time.Duration(waitMs)*time.Millisecond, longest); ; left -= api.MaxWait {
+		m, err := s.Node.Download.AwaitManifest(c.Context(), c.round, min(left, api.MaxWait), waiting)
+		if left <= api.MaxWait || !refusal.Is(err, refusal.NotPublished) || refusal.From(err).Closed {
+			return m, err
+		}
+	}
 }
 
 // shardWith returns the part of a small aggregate that the caller has asked for with the manifest. If it returns

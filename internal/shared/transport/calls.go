@@ -75,8 +75,8 @@ func (all *Calls) Serve(h http.Handler, w http.ResponseWriter, r *http.Request) 
 		defer all.byName.CompareAndDelete(name, c)
 		r = r.WithContext(context.WithValue(r.Context(), callKey{}, c))
 		r.Body = &servedBody{ReadCloser: r.Body, call: c, left: r.ContentLength}
-		if c.socket != nil && r.Header.Get(headerHeartbeat) == "1" {
-			beating := startHeartbeat(w, conn, c)
+		if every := heartbeatsAskedIn(r.Header); c.socket != nil && every > 0 {
+			beating := startHeartbeat(w, conn, c, every)
 			defer beating.stop()
 			w = beating
 		}

@@ -155,7 +155,7 @@ func (c *Conn) do(ctx context.Context, r Request, watch *watchdog, read func(*ht
 	}
 	req.Header.Set(headerCall, watch.name)
 	if r.Quiet == 0 && r.Interim == nil {
-		req.Header.Set(headerHeartbeat, "1")
+		askForHeartbeats(req.Header, c.liveness.leastExpected)
 	}
 	// Every call is safe to repeat. Saying so lets net/http resend one that met
 	// a pooled connection which the node had already closed.

@@ -15,7 +15,7 @@ func TestACallerThatReadsNoHeartbeatCannotKeepItsHandler(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		node, caller := net.Pipe()
 		defer caller.Close()
-		h := startHeartbeat(httptest.NewRecorder(), node, &servedCall{socket: &batchingSocket{Conn: node}})
+		h := startHeartbeat(httptest.NewRecorder(), node, &servedCall{socket: &batchingSocket{Conn: node}}, heartbeatEvery)
 		time.Sleep(heartbeatEvery + timing.Stall)
 		synctest.Wait()
 		if !h.mu.TryLock() {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strconv"
 	"sync"
 	"time"
 
@@ -14,28 +15,44 @@ import (
 // cross that link too. So the node tells a caller who asks for it the state of the call, in an interim answer on the
 // call's own connection, until the real answer begins. A node that is paused says nothing (journal/budget.md).
 const (
+	// headerHeartbeat has the milliseconds between two beats, of which a node takes at least heartbeatEvery.
 	headerHeartbeat = "Sealedsum-Heartbeat"
-	// heartbeatEvery leaves a beat some time on the way before its caller would ping.
-	heartbeatEvery = silenceBeforePing - 300*time.Millisecond
+	// heartbeatLead leaves a beat some time on the way before its caller would ping.
+	heartbeatLead  = 300 * time.Millisecond
+	heartbeatEvery = silenceBeforePing - heartbeatLead
 )
+
+// askForHeartbeats is for a caller who never pings before some silence.
+func askForHeartbeats(h http.Header, silence time.Duration) {
+	h.Set(headerHeartbeat, strconv.FormatInt(max(silence-heartbeatLead, heartbeatEvery).Milliseconds(), 10))
+}
+
+// heartbeatsAskedIn returns the pause between two beats, or 0 if none are wanted.
+func heartbeatsAskedIn(h http.Header) time.Duration {
+	if ms, err := strconv.ParseUint(h.Get(headerHeartbeat), 10, 16); err == nil && ms > 0 {
+		return max(time.Duration(ms)*time.Millisecond, heartbeatEvery)
+	}
+	return 0
+}
 
 // heartbeat writes straight to the connection, because a ResponseWriter belongs to the handler's goroutine.
 // It stands between the two only to stop before the handler writes.
 type heartbeat struct {
 	http.ResponseWriter
-	conn io.WriteCloser
-	call *servedCall
+	conn  io.WriteCloser
+	call  *servedCall
+	every time.Duration
 
 	mu    sync.Mutex
 	timer *time.Timer // nil once it has stopped
 	last  string
 }
 
-func startHeartbeat(w http.ResponseWriter, conn io.WriteCloser, call *servedCall) *heartbeat {
-	h := &heartbeat{ResponseWriter: w, conn: conn, call: call}
+func startHeartbeat(w http.ResponseWriter, conn io.WriteCloser, call *servedCall, every time.Duration) *heartbeat {
+	h := &heartbeat{ResponseWriter: w, conn: conn, call: call, every: every}
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.timer = time.AfterFunc(heartbeatEvery, h.beat)
+	h.timer = time.AfterFunc(every, h.beat)
 	return h
 }
 
@@ -54,7 +71,7 @@ func (h *heartbeat) beat() {
 			return
 		}
 	}
-	h.timer.Reset(heartbeatEvery)
+	h.timer.Reset(h.every)
 }
 
 func (h *heartbeat) stop() {

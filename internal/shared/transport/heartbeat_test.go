@@ -37,6 +37,7 @@ func TestACallIsKeptWhileItsNodeIsHeardAndNoLonger(t *testing.T) {
 	for name, c := range map[string]struct {
 		up            path
 		work, pauseAt time.Duration
+		crowding      time.Duration
 		want          error
 		least, most   time.Duration
 	}{
@@ -47,6 +48,18 @@ func TestACallIsKeptWhileItsNodeIsHeardAndNoLonger(t *testing.T) {
 		},
 		"a node that is paused": {
 			up: soundPath, work: time.Minute, pauseAt: 5 * time.Second,
+			want: ErrStopped, least: 5 * time.Second, most: 5*time.Second + timing.ProbeTimeout + slack,
+		},
+		"a slow node of a crowd": {
+			up: soundPath, crowding: timing.Crowding(10_000, 15), work: 50 * time.Second,
+			least: 50 * time.Second, most: time.Minute,
+		},
+		"a node of a crowd that is paused": {
+			up: soundPath, crowding: timing.Crowding(10_000, 15), work: time.Minute, pauseAt: 4 * time.Second,
+			want: ErrStopped, least: 6 * time.Second, most: 8*time.Second + slack,
+		},
+		"a node of a small crowd that is paused": {
+			up: soundPath, crowding: timing.Crowding(1500, 6), work: time.Minute, pauseAt: 5 * time.Second,
 			want: ErrStopped, least: 5 * time.Second, most: 5*time.Second + timing.ProbeTimeout + slack,
 		},
 	} {
@@ -76,7 +89,7 @@ func TestACallIsKeptWhileItsNodeIsHeardAndNoLonger(t *testing.T) {
 					time.AfterFunc(c.pauseAt, func() { isPaused.Store(true) })
 				}
 				config := issue(identity.Bank, "a").ClientTLS("node-1")
-				conn := new(Dialer).Dial("https://node-1:1", config)
+				conn := (&Dialer{LeastSlowness: c.crowding}).Dial("https://node-1:1", config)
 				conn.pools.current.Load().DialTLSContext = func(ctx context.Context, _, _ string) (net.Conn, error) {
 					if isDialled.Swap(true) {
 						time.Sleep(timing.Handshake)

@@ -38,8 +38,9 @@ var (
 type liveness struct {
 	ping     func(context.Context) error
 	askAfter func(ctx context.Context, call string) (state string)
-	// expected is how long a ping may take without meaning anything.
-	expected func() time.Duration
+	// expected is how long a ping may take without meaning anything. It is never below leastExpected.
+	expected      func() time.Duration
+	leastExpected time.Duration
 	// awaitUplink, if set, returns when the caller's own link is no longer a likely cause of a late ping.
 	// It says for how long that link stood still.
 	awaitUplink func(context.Context) time.Duration
@@ -164,7 +165,10 @@ func (l *liveness) alive(call context.Context) bool {
 	go func() { answer <- l.answers(asking); stop() }()
 
 	began := time.Now()
-	patience := func() time.Duration { return min(max(4*l.expected(), minPingTimeout), maxPingTimeout) }
+	// What has been measured gets twice the margin of what is only assumed.
+	patience := func() time.Duration {
+		return min(max(4*l.expected()-2*l.leastExpected, minPingTimeout), maxPingTimeout)
+	}
 	var frozen time.Duration
 	isLate := clock.Sleep(asking, patience()-thaw)
 	if isLate && isSlow {
