@@ -31,6 +31,8 @@ QUICK_FAULTS = {
     "site-leader": 'action = "isolate"\ntarget = "site"\nsite = "leader"',
     "slow-link": 'action = "slow-link"\nlink_mb_s = 0.4\ntarget = "same-shard"',
     "slow-site": 'action = "slow-link"\nlink_mb_s = 0.4\ntarget = "site"\nsite = "b"',
+    "slow-leader": 'action = "slow-link"\nlink_mb_s = 0.4\ntarget = "leader"',
+    "slow-site-leader": 'action = "slow-link"\nlink_mb_s = 0.4\ntarget = "site"\nsite = "leader"',
     "slow-disk": 'action = "slow-disk"\ntarget = "same-shard"',
     "starve": 'action = "starve"\ncpu_share = 0.03\ntarget = "same-shard"',
 }

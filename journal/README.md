@@ -76,6 +76,7 @@ Entries are not updated when later work changes a figure or [a word](places.md#o
 | [full-link](full-link.md) | how the doors tell one full link from many slow ones, and why uploads must be able to give way |
 | [slow-nodes](slow-nodes.md) | finding a slow node by trial, and moving off it |
 | [stand-ins](stand-ins.md) | how spares take a silent, slow or flapping node's place within a second, and why a jury decides |
+| [slow-is-quiet](slow-is-quiet.md) | how a jury finds a slow link within a second, and why voters used each other's members |
 | [what-a-fault-costs](what-a-fault-costs.md) | each fault timed on an idle machine, slow sites, and shards that moved too often |
 | [silent-sites](silent-sites.md) | a silent site is one failure, and one that returns takes work at once |
 | [separate-machines](separate-machines.md) | the targets for three sites, six nodes, 10,000 banks and a billion parameters |

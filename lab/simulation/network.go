@@ -122,6 +122,14 @@ func (p listeningPeers) AwaitWord(ctx context.Context, of round.Node, since time
 	return err == nil
 }
 
+func (p listeningPeers) Echo(ctx context.Context, of round.Node) error {
+	defer p.enter()()
+	_, err := callPeer(ctx, p.peers, opHealth, of, "echo", func(context.Context, *aggregator.Node) (any, error) {
+		return nil, nil
+	})
+	return err
+}
+
 func codeOf(err error) refusal.Code {
 	if err == nil {
 		return "ok"

@@ -38,6 +38,11 @@ func (c *Cluster) surveyOnce(ctx context.Context, q *mailQuery, fromViews bool) 
 	ctx, cancel := context.WithTimeout(ctx, q.limit)
 	defer cancel()
 	names, count, after, n := c.unrevoked(), c.newKeyCount(q), q.after, q.n
+	// Reads need only the witnesses, and a question to a slow node would fill the link that the signers need.
+	healthy := slices.DeleteFunc(slices.Clone(names), func(name round.NodeName) bool { return !c.nodes.isHealthy(name) })
+	if !fromViews && len(healthy) > round.MostWitnesses {
+		names = healthy
+	}
 	ask := func(ctx context.Context, _ round.NodeName, node Node) (*api.Mail, error) {
 		m, err := node.(*api.Conn).MailAtOnce(ctx, after, n, fromViews)
 		if refusal.Is(err, refusal.Overloaded) {

@@ -32,8 +32,9 @@ type MachineConfig struct {
 	Voters func() []string
 	// AwaitLogs is as in copies.Service.
 	AwaitLogs func(ctx context.Context, revision int64) bool
-	// Leader is as in control.Config.
+	// Leader and Unseat are as in control.Config.
 	Leader func() round.NodeName
+	Unseat func(round.NodeName)
 	// IsNew and KitNodes are as in orders.GateConfig.
 	IsNew    func() bool
 	KitNodes []round.Node

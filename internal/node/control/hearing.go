@@ -44,6 +44,8 @@ type Listener interface {
 	AwaitWord(ctx context.Context, of round.Node, since time.Time) bool
 	// RoundTrip is the network's own delay to the farthest node.
 	RoundTrip() time.Duration
+	// Echo sends a node some bytes, and has it send as many back.
+	Echo(ctx context.Context, of round.Node) error
 }
 
 var errSilent, errBusy = errors.New("it is silent"), errors.New("it is too busy to answer")
@@ -177,7 +179,7 @@ func (c *Controller) noteQueue(at round.NodeName, queue *api.Queue) {
 	}
 }
 
-// listenToNeighbours calls a jury at the first sign that a neighbour has stopped, while anything is going on.
+// listenToNeighbours calls a jury at the first sign that a neighbour has stopped or is slow, while anything is going on.
 func (c *Controller) listenToNeighbours(ctx context.Context) {
 	l, canListen := c.Peers.(Listener)
 	var wg sync.WaitGroup
@@ -185,16 +187,18 @@ func (c *Controller) listenToNeighbours(ctx context.Context) {
 	var watched []round.Node
 	var absent []round.NodeName
 	var asOf int64
+	var me round.Node
 	for canListen && c.View.Ledger.Activity().Sleep(ctx, pingEvery, timing.Idle) {
 		if state, _ := c.View.Head(); state.HeadRevision != asOf {
 			watched, asOf = c.watched(state), state.HeadRevision
+			me, _ = state.Node(c.self)
 			if now := namesOfAbsent(state, nil, nil); !slices.Equal(now, absent) {
 				absent = now
 				c.callRoll() // One that is no juror has yet to.
 			}
 		}
 		for _, node := range watched {
-			if !mayBecomeQuiet(node) {
+			if !mayBecomeQuiet(node) || me.Quiet { // Others watch for one that sits out.
 				continue
 			}
 			if _, isUnderWay := listening.LoadOrStore(node.Name, true); isUnderWay {
@@ -202,7 +206,13 @@ func (c *Controller) listenToNeighbours(ctx context.Context) {
 			}
 			wg.Go(func() {
 				defer listening.Delete(node.Name)
-				if !c.isHeard(ctx, l, node, 2) && !c.setAside(ctx, c.askJury(ctx, node), false) {
+				// A signer gives a silent witness its full time from the first question, and patience may be much longer.
+				began, roll := time.Now(), time.AfterFunc(leastPatience/2+2*l.RoundTrip(), c.Witness.CallRollAtAll)
+				isInDoubt := !c.isHeard(ctx, l, node, 2) || c.isWorthATrial(l, node, time.Since(began))
+				if roll.Stop() && isInDoubt {
+					c.Witness.CallRollAtAll()
+				}
+				if isInDoubt && !c.setAside(ctx, c.askJury(ctx, node), false) {
 					clock.Sleep(ctx, timing.Retry)
 				}
 			})

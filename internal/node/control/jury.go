@@ -42,6 +42,9 @@ func isFull(f api.Finding) bool  { return f.IsFull }
 func isUp(f api.Finding) bool    { return !f.IsUnfit }
 func isFit(f api.Finding) bool   { return f == api.Finding{} }
 
+// isSlow counts silence too, which is how a lossy link seems to some of the jurors.
+func isSlow(f api.Finding) bool { return f.IsSlow || f.IsAway && f.Why == errSilent.Error() }
+
 // mostFind reports whether most of the jurors have found something of a node. With an external ledger, those that are
 // marked and do not answer are left out, and half of the rest will do if none disagrees.
 func (v *verdict) mostFind(is func(api.Finding) bool, node round.Node) bool {
@@ -78,7 +81,7 @@ func (v *verdict) accusers(s *rules.State, node round.Node) (count int) {
 // why is some juror's reason to find the first of the accused away.
 func (v *verdict) why() (reason string) {
 	for _, findings := range v.findings {
-		if f := findings[v.accused[0].Name]; f.IsAway {
+		if f := findings[v.accused[0].Name]; f.IsAway || f.IsSlow {
 			reason = max(reason, f.Why)
 		}
 	}
@@ -104,7 +107,7 @@ func (c *Controller) askJury(ctx context.Context, node round.Node) *verdict {
 		}
 	}
 	v := c.poll(ctx, state, accused[:min(len(accused), askedInZone)])
-	isFailing := func(n round.Node) bool { return v.accusers(state, n) > 0 }
+	isFailing := func(n round.Node) bool { return v.accusers(state, n) > 0 || v.mostFind(isSlow, n) }
 	isBack := func(n round.Node) bool { return (n.Quiet || n.Down) && v.mostFind(isUp, n) }
 	if len(accused) > askedInZone && max(len(v.those(isFailing)), len(v.those(isBack))) == askedInZone {
 		return c.poll(ctx, state, accused)
@@ -120,7 +123,7 @@ func (c *Controller) poll(ctx context.Context, s *rules.State, accused []round.N
 		asked = append(asked, c.View.Self)
 	}
 	// A call that is still under way is left to end, since to cut it short would cost its connection.
-	ask := unlessSilent(c, mostPatience+4*timing.RoundTrip, func(ctx context.Context, juror round.Node) (*api.Opinion, error) {
+	ask := unlessSilent(c, mostPatience+(echoRoundTrips+2)*timing.RoundTrip, func(ctx context.Context, juror round.Node) (*api.Opinion, error) {
 		if juror.Name == c.self {
 			return c.Opinion(ctx, namesOf(accused)), nil
 		}
@@ -130,7 +133,9 @@ func (c *Controller) poll(ctx context.Context, s *rules.State, accused []round.N
 		if answer.Err == nil {
 			v.findings[asked[answer.Index].Name] = answer.Value.Findings
 		}
-		if !v.isExternal && v.mostFind(isAway, accused[0]) && v.mostFind(isUnfit, accused[0]) {
+		isGone := v.mostFind(isAway, accused[0]) && v.mostFind(isUnfit, accused[0])
+		hasFailedTrial := func(f api.Finding) bool { return f.IsSlow }
+		if !v.isExternal && (isGone || v.mostFind(hasFailedTrial, accused[0])) {
 			break
 		}
 	}
@@ -165,24 +170,34 @@ func (c *Controller) Opinion(ctx context.Context, about []round.NodeName) *api.O
 	nodes := slices.DeleteFunc(slices.Clone(state.Nodes), func(n round.Node) bool {
 		return !slices.Contains(about, n.Name)
 	})
+	opinion := &api.Opinion{Findings: map[round.NodeName]api.Finding{}}
+	findings := c.examineWithLinks(ctx, state, nodes, func() []api.Finding { return c.examineAsJuror(ctx, state, nodes) })
+	for i, node := range nodes {
+		if node.Name != c.self && !c.isJudge() {
+			continue
+		}
+		if opinion.Findings[node.Name] = findings[i]; isSlow(findings[i]) && c.Unseat != nil {
+			c.Unseat(node.Name)
+		}
+	}
+	return opinion
+}
+
+func (c *Controller) examineAsJuror(ctx context.Context, s *rules.State, nodes []round.Node) []api.Finding {
 	// A signer gives a silent witness its full time from the first question, so that is asked as soon as one is late.
 	if slices.ContainsFunc(nodes, mayBecomeQuiet) {
 		defer time.AfterFunc(c.patience()/3, c.callRoll).Stop()
 	}
 	began := time.Now()
 	findings, _ := c.examine(ctx, nodes)
-	hearsOthers := sync.OnceValue(func() bool { return c.hearsOthers(ctx, state, about) })
-	opinion := &api.Opinion{Findings: map[round.NodeName]api.Finding{}}
+	hearsOthers := sync.OnceValue(func() bool { return c.hearsOthers(ctx, s, namesOf(nodes)) })
 	for i, node := range nodes {
 		// When load comes suddenly, all seem silent. It tells only if others answer at once, and this one still has not.
 		if findings[i].Why == errSilent.Error() && (!hearsOthers() || c.hasSpoken(node, began)) {
 			findings[i].IsAway = false
 		}
-		if node.Name == c.self || c.isJudge() {
-			opinion.Findings[node.Name] = findings[i]
-		}
 	}
-	return opinion
+	return findings
 }
 
 // callRoll does so only now and then, since a busy cluster has many late answers.

@@ -14,7 +14,8 @@ import (
 // A node has two marks (journal/stand-ins.md):
 //
 //   - It is quiet at once if most jurors find it away. If only some working nodes do, as across a cut, that must last,
-//     and three others must be left. It works again once it has been fit for its probation, or is needed.
+//     and three others must be left. So must they if most find its link slow.
+//     It works again once it has been fit for its probation, or is needed.
 //   - It is down once most jurors have found it unfit for replace_after, and up as soon as most do not.
 
 const (
@@ -112,6 +113,10 @@ func (c *Controller) setAside(ctx context.Context, v *verdict, isCut bool) bool 
 				nodes = nil
 			}
 		}
+		slow := v.those(func(n round.Node) bool { return mayBecomeQuiet(n) && v.mostFind(isSlow, n) })
+		if len(slow) > len(nodes) && s.MayRest(slow) {
+			nodes = slow
+		}
 		return s.MarkQuiet(nodes, c.View.AgreedNow()), nil
 	})
 	c.logMarks(change, nodes, "quiet", true, "why", v.why())
@@ -125,6 +130,13 @@ func (c *Controller) takeBack(ctx context.Context, v *verdict) {
 	if state, _ := c.View.Head(); state.CanSpare() {
 		isExcused := func(n round.Node) bool { return n.Slow || !v.mostFind(isFit, n) }
 		slow = c.failing(ctx, slices.DeleteFunc(slices.Clone(v.accused), isExcused))
+	}
+	for _, n := range slow {
+		if c.linkTrials.foundSlow(n.Name, longestHoldUp) { // A jury has agreed, and more trials would only fill its link.
+			rule := func(s *rules.State) (*rules.Change, error) { return s.MarkSlow(n.Name, n.Incarnation, true), nil }
+			change, _ := c.View.Attempt(ctx, "mark a node", rule)
+			c.logMarks(change, []round.Node{n}, "slow", true)
+		}
 	}
 	change, _ := c.View.Attempt(ctx, "take a node back", func(s *rules.State) (*rules.Change, error) {
 		me, _ := s.Node(c.self)

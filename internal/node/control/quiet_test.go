@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -29,6 +30,11 @@ type watching struct {
 	busyFor atomic.Int64
 	// lag delays those too.
 	lag atomic.Int64
+	// narrow has the names of the nodes whose links are slow, and echoes counts the trials of any link.
+	narrow atomic.Value
+	echoes atomic.Int64
+	// unseated has the nodes that some juror would not have lead.
+	unseated sync.Map
 	// queue is what each node says of its line.
 	queue atomic.Pointer[api.Queue]
 	// steps has the names of the quiet nodes, each time that those changed.
@@ -36,15 +42,22 @@ type watching struct {
 }
 
 func withWatching(t *testing.T, nodes int, replaceAfter time.Duration, test func(x *watching)) {
-	withCluster(t, nodes, func(s *policy.Settings) { s.ReplaceAfter = replaceAfter }, func(c *cluster) {
+	withWatchingAnd(t, nodes, func(s *policy.Settings) { s.ReplaceAfter = replaceAfter }, test)
+}
+
+func withWatchingAnd(t *testing.T, nodes int, change func(*policy.Settings), test func(x *watching)) {
+	withCluster(t, nodes, change, func(c *cluster) {
 		x := &watching{cluster: c, steps: make(chan string, 100)}
 		x.lose(nil)
+		x.narrow.Store("")
 		var voters []string
 		var all []*node
 		for i, record := range x.State().Nodes {
 			n := x.prepare(record.Name, blobstest.New())
 			n.View.Self.Zone = zoneOf(record.Name)
 			n.Peers, n.Voters = line{x, n.self}, func() []string { return voters }
+			n.Unseat = func(name round.NodeName) { x.unseated.Store(name, true) }
+			n.failIf(func() string { return x.narrow.Load().(string) })
 			if all = append(all, n.join()); i < 5 {
 				voters = append(voters, string(n.self))
 			}
@@ -127,6 +140,9 @@ func (l line) AwaitWord(ctx context.Context, of round.Node, since time.Time) boo
 		if !clock.Sleep(ctx, timing.QuickRetry) {
 			return false
 		}
+	}
+	if l.isNarrow(of) && !clock.Sleep(ctx, timing.QuickRetry+time.Millisecond) {
+		return false
 	}
 	// Answers come only at each multiple of the lag.
 	lag := time.Duration(l.x.lag.Load())

@@ -29,6 +29,9 @@ func (s *Server) trial(c *call) error {
 	if err != nil {
 		return refusal.New(refusal.BadRequest, "the padding is truncated: %v", err)
 	}
+	if c.URL.Query().Has("echo") {
+		return c.sendBytes(trialData()[:api.EchoBytes], nil)
+	}
 	return c.sendBytes(trialData(), s.Node.Blobs.Trial(trialData()))
 }
 
@@ -36,4 +39,10 @@ func (s *Server) trial(c *call) error {
 func (p *Peers) Trial(ctx context.Context, of round.Node, paddingBytes int) error {
 	conn, _ := p.conn(of)
 	return conn.Trial(ctx, trialData()[:paddingBytes])
+}
+
+// Echo implements control.Listener.
+func (p *Peers) Echo(ctx context.Context, of round.Node) error {
+	conn, _ := p.conn(of)
+	return conn.Echo(ctx, trialData())
 }

@@ -100,12 +100,25 @@ func (s *State) CanSpare(nodes ...round.Node) bool {
 func (s *State) Laggards(awaited []round.NodeName, opened time.Time) []round.Node {
 	nodes := slices.DeleteFunc(slices.Clone(s.Nodes), func(n round.Node) bool { return !slices.Contains(awaited, n.Name) })
 	isApart := func(n round.Node) bool { return n.Zone == "" || n.Zone != nodes[0].Zone }
-	isAway := func(n round.Node) bool { return n.Quiet && !n.Down || n.QuietAt > opened.UnixMilli() }
+	isAway := func(n round.Node) bool { return wasAway(n, opened) }
 	if len(nodes) == 0 || slices.ContainsFunc(nodes[1:], isApart) || slices.ContainsFunc(s.Nodes, isAway) ||
 		!s.CanSpare(nodes...) {
 		return nil
 	}
 	return nodes
+}
+
+// MayRest reports whether some slow nodes of one zone may sit out. If another zone's node has been away in this round,
+// they may be slow only for having taken over its work.
+func (s *State) MayRest(slow []round.Node) bool {
+	r := s.Rounds[s.Newest]
+	return len(slow) > 0 && r != nil && s.CanSpare(slow...) && !slices.ContainsFunc(s.Nodes, func(n round.Node) bool {
+		return (n.Zone == "" || n.Zone != slow[0].Zone) && wasAway(n, r.OpenedAt)
+	})
+}
+
+func wasAway(n round.Node, since time.Time) bool {
+	return n.Quiet && !n.Down || n.QuietAt > since.UnixMilli()
 }
 
 // withQuietDown is for the placement of a round under way, to which a quiet node is of less use than any other.

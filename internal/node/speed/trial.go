@@ -118,6 +118,11 @@ func (j *Judge) timeOthers(ctx context.Context, except round.NodeName, paddingBy
 
 // isCrowded reports whether a trial of a node would find nothing, and only add to the load.
 func (j *Judge) isCrowded(name round.NodeName) bool {
+	// The trials of a node that is slow itself would fill the link that signers need for its word.
+	state, _ := j.View.Head()
+	if me, _ := state.Node(j.Self); me.Slow || me.Quiet {
+		return true
+	}
 	if j.Pace.MostAreLate() || j.Pace.AtBest(api.TrialBytes) > referenceTimeout+j.Pace.Distance(name) {
 		return true
 	}

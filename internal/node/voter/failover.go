@@ -14,6 +14,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/sealedsum/sealedsum/internal/node/peers"
 	"github.com/sealedsum/sealedsum/internal/node/voter/recovery"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
@@ -175,33 +176,64 @@ func (l *leaderTimeouts) note(timeouts int) uint64 {
 // the mark that says it is slow, or hand over. This member acts only if a majority answer it promptly and
 // find the same, so neither one bad link nor a busy cluster changes the leader. Any election is safe.
 func (v *Voter) replaceLateLeader(ctx context.Context, s *server) {
-	v.whileBusy(ctx, timing.Retry, func() {
-		leader, voters := s.leader(), s.db.Members().Voters()
-		if leader.ID == 0 || s.lateLeader.Load() != leader.ID {
+	v.whileBusy(ctx, timing.QuickRetry, func() {
+		leader, began := s.leader(), time.Now()
+		if !s.findsLate(leader.ID) || !s.votes() {
 			return
 		}
-		var others []Peer
-		for _, m := range voters {
-			if m.ID != leader.ID && m.ID != s.id() {
-				others = append(others, m.Peer)
-			}
-		}
-		agreeing := []string{v.cfg.Self.Name}
-		for _, r := range v.survey(ctx, others, withoutLog, timing.RoundTrip) {
-			if r.LeaderIsLate && r.Leader == leader.Name {
-				agreeing = append(agreeing, r.Name)
-			}
+		followers := slices.DeleteFunc(s.db.Members().Voters(), func(m recovery.Member) bool { return m.ID == leader.ID })
+		if !v.mostFindLate(ctx, leader, followers) {
+			return
 		}
 		// They stand one after another, so that they do not split the vote.
-		slices.Sort(agreeing)
-		turn := time.Duration(slices.Index(agreeing, v.cfg.Self.Name)) * timing.ProbeEvery
-		if len(agreeing) > len(voters)/2 && clock.Sleep(ctx, turn) &&
-			s.etcd.Lead() == leader.ID && s.lateLeader.Load() == leader.ID {
+		turn := answerTimes{time.Since(began)}.turn()
+		switch {
+		case !clock.Sleep(ctx, firstTurn+time.Duration(followers.Index(s.id()))*turn):
+		case s.etcd.Lead() == 0: // An earlier one has lost, since the leader had sent it less.
+			s.tellRaft(ctx, raftpb.MsgHup)
+		case s.etcd.Lead() == leader.ID && s.findsLate(leader.ID):
 			v.log.Warn("standing for election, because the ledger's leader is too slow to answer", "leader", leader.Name)
 			s.tellRaft(ctx, raftpb.MsgTimeoutNow)
 			clock.Sleep(ctx, timing.Election)
 		}
 	})
+}
+
+// mostFindLate reports whether a majority of the voters do so, with this one.
+func (v *Voter) mostFindLate(ctx context.Context, leader recovery.Member, followers recovery.Members) bool {
+	agrees := func(ctx context.Context, m recovery.Member) (bool, error) {
+		if m.Name == v.cfg.Self.Name {
+			return true, nil
+		}
+		r, err := v.ask(ctx, m.Peer, withoutLog, timing.RoundTrip)
+		return err == nil && r.LeaderIsLate && r.Leader == leader.Name, err
+	}
+	lacking := (len(followers)+1)/2 + 1
+	for answer := range peers.All(ctx, followers, agrees) {
+		if answer.Value {
+			lacking--
+		}
+		if lacking == 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// FindSlow says that a node moves bytes far more slowly than the others. If most voters say so of their leader,
+// another takes its place.
+func (v *Voter) FindSlow(name string) {
+	if s := v.running(); s != nil { // It may just have forgotten its leader.
+		s.foundSlow.Store(s.db.Members().Named(name).ID, time.Now())
+		v.activity.Note()
+	}
+}
+
+// findsLate reports whether a leader has lately been slow to answer this member's probes, or to move bytes.
+func (s *server) findsLate(leader uint64) bool {
+	at, isFound := s.foundSlow.Load(leader)
+	isSlow := isFound && time.Since(at.(time.Time)) < timing.Election
+	return leader != 0 && leader != s.id() && (isSlow || s.lateLeader.Load() == leader)
 }
 
 // tellRaft steps a local message, for which etcd has no call of its own. Raft

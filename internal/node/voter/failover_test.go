@@ -29,3 +29,17 @@ func TestAFollowersPatienceFollowsTheLeadersAnswers(t *testing.T) {
 		}
 	}
 }
+
+func TestALeaderThatMostVotersFindSlowIsReplacedThoughItAnswers(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	c.announce(nil, nil)
+	slow := c.leader()
+	c.await("another node leads", func() bool {
+		for _, n := range c.without(slow) {
+			must(t, n.post("/slow", patience, slow.name, new(bool)))
+		}
+		return c.leader() != slow
+	})
+	c.verify(c.nodes...)
+}

@@ -89,6 +89,7 @@ func runNode(config string) error {
 	}
 	http.Handle("/status", handle(func(struct{}) (Status, error) { return v.Status(), nil }))
 	http.Handle("/nodes", handle(func(nodes []Node) (bool, error) { v.SetNodes(nodes); return true, nil }))
+	http.Handle("/slow", handle(func(name string) (bool, error) { v.FindSlow(name); return true, nil }))
 	http.Handle("/call", handle(func(c call) (outcome, error) { return c.run(v.Conn()) }))
 	http.Handle("/churn", handle(func(c churn) (bool, error) { return true, c.run(v.Conn()) }))
 	http.Handle("/logs", handle(func(revision int64) (bool, error) {

@@ -58,6 +58,15 @@ func (w *Service) CallRoll() {
 	}
 }
 
+// CallRollAtAll has the other nodes do so too, if they are so few that this costs little. Every signer then has
+// a question under way to a node that has just fallen silent.
+func (w *Service) CallRollAtAll() {
+	if len(w.View.FirstState().Nodes) <= mostAskedByAll {
+		w.inquiries.spreadsRoll.Store(true)
+		w.CallRoll()
+	}
+}
+
 func (w *Service) callRolls(ctx context.Context) {
 	for pause := time.Duration(0); clock.Sleep(ctx, pause); pause = timing.SlowRetry {
 		select {
@@ -65,8 +74,9 @@ func (w *Service) callRolls(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
+		spreads := w.inquiries.spreadsRoll.Swap(false)
 		if w.mayHaveHadThreeWitnesses(w.turnover()) { // Among three, it does not matter who is lost.
-			w.survey(ctx, w.toAsk(), api.Lists{}, w.Orders.End())
+			w.ask(ctx, w.toAsk(), &api.Inquiry{Word: w.ownWord(), Orders: w.Orders.End(), WantsRoll: spreads})
 		}
 	}
 }

@@ -55,6 +55,8 @@ type inquiries struct {
 	missed    map[round.NodeName]bool
 	hasMissed clock.Signal
 	rollDue   clock.Signal
+	// spreadsRoll has the next roll ask the others to call theirs.
+	spreadsRoll atomic.Bool
 }
 
 // Inquiry is one question to all the nodes. Its findings may be read once it is done.
@@ -129,6 +131,9 @@ func (w *Service) Testify(from round.NodeName, q *api.Inquiry) (*api.Testimony, 
 	}
 	// Witness notes a receipt and then looks at what was heard. With the other order here, one sees the other.
 	w.hear(from, q.Word)
+	if q.WantsRoll {
+		w.CallRoll()
+	}
 	if len(q.Handover) > 0 {
 		return w.takeHandover(from, q)
 	}

@@ -71,6 +71,22 @@ func TestACloseWaitsForASilentNodeOnlyUntilAnEarlierQuestionHasHadItsTime(t *tes
 	})
 }
 
+func TestOneNodesDoubtStartsEverySignersTime(t *testing.T) {
+	withFive(t, func(x *cluster, a, _, c, _ *node) {
+		for _, n := range []*node{a, c} {
+			n.Peers = distantPeers{n, []round.NodeName{"b"}}
+			n.RunLoops(n.callRolls)
+		}
+		c.CallRollAtAll()
+		pass(timing.ProbeTimeout/2 + roundTrip)
+		x.Receive(0)
+		x.Step()
+		a.RunLoops(a.report)
+		a.StoreResults(nil, 0, 1)
+		x.ExpectAfter(timing.ProbeTimeout/2+roundTrip, "a voucher", a.vouches)
+	})
+}
+
 func TestAVoucherReachesThePublisherWithoutTheLedger(t *testing.T) {
 	withFive(t, func(x *cluster, a, b, _, _ *node) {
 		x.Receive(0)

@@ -14,6 +14,8 @@ type Finding struct {
 	IsAway bool `json:"is_away,omitempty"`
 	// IsUnfit says that it reports a problem, or has not said in time how it is. It may be only busy.
 	IsUnfit bool `json:"is_unfit,omitempty"`
+	// IsSlow says that it moves bytes far more slowly than other nodes with the same work.
+	IsSlow bool `json:"is_slow,omitempty"`
 	// IsFull says that its problem is only a lack of room.
 	IsFull bool `json:"is_full,omitempty"`
 	// Why is for the log.
@@ -28,4 +30,12 @@ type Opinion struct {
 // Opinion has a node call some others, and say how it finds them.
 func (c *Conn) Opinion(ctx context.Context, about []round.NodeName) (*Opinion, error) {
 	return callFor[Opinion](ctx, c, http.MethodPost, "/v1/peer/opinion", about)
+}
+
+// EchoBytes is the size of an echo, in each direction.
+const EchoBytes = 128 << 10
+
+// Echo sends a node EchoBytes, and has it send as many back. It times the link alone, which a trial does not.
+func (c *Conn) Echo(ctx context.Context, padding []byte) error {
+	return c.sendPadding(ctx, "/v1/peer/trial?echo=1", padding[:EchoBytes], EchoBytes)
 }

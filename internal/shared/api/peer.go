@@ -42,14 +42,18 @@ const TrialBytes = 2 << 20
 
 // Trial sends padding to another node, which stores a file, reads it back and sends it.
 func (c *Conn) Trial(ctx context.Context, padding []byte) error {
+	return c.sendPadding(ctx, "/v1/peer/trial", padding, TrialBytes)
+}
+
+func (c *Conn) sendPadding(ctx context.Context, path string, padding []byte, answerBytes int64) error {
 	r := transport.Request{
 		Method: http.MethodPost,
-		Path:   "/v1/peer/trial",
+		Path:   path,
 		Body:   [][]byte{padding},
 		Header: http.Header{"Content-Type": {"application/octet-stream"}},
 	}
 	return c.Do(ctx, r, func(resp *http.Response) error {
-		_, err := io.CopyN(io.Discard, resp.Body, TrialBytes)
+		_, err := io.CopyN(io.Discard, resp.Body, answerBytes)
 		return err
 	})
 }
@@ -124,6 +128,8 @@ type Inquiry struct {
 	GivenUp round.Number `json:"given_up,omitempty"`
 	// WantsClearance has the node wait a little until it is free to sign for the round.
 	WantsClearance bool `json:"wants_clearance,omitempty"`
+	// WantsRoll has the node greet all the others, since one of them may just have stopped.
+	WantsRoll bool `json:"wants_roll,omitempty"`
 	// Vouched is set by a node that has just signed. It asks for nothing.
 	Vouched *Vouched `json:"vouched,omitempty"`
 	// WantsHandover is set by a node that has started, has seen another leave, or has damaged notes.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 
@@ -84,5 +85,24 @@ func TestACallIsMadeAgainAtAnElection(t *testing.T) {
 	}))
 	if !errors.Is(ends[0], context.Canceled) {
 		t.Errorf("the call to the old leader ended with: %v", ends[0])
+	}
+}
+
+// Calls fail like that at every start, until the ledger has a leader.
+func TestAMemberIsNotLeftForFailuresThatAreOver(t *testing.T) {
+	t.Parallel()
+	conn := must.Get(Dial([]string{"http://127.0.0.1:1"}, "", "", ""))
+	defer conn.Close()
+	tries := 0
+	must.Do(conn.Do(t.Context(), func(context.Context, *clientv3.Client) error {
+		if tries++; tries <= failuresToLeave {
+			return rpctypes.ErrNoLeader
+		}
+		return nil
+	}))
+	conn.mu.Lock()
+	defer conn.mu.Unlock()
+	if failedAt := conn.failedAt; !conn.isFailing(failedAt) || conn.isFailing(failedAt.Add(switchEvery/2)) {
+		t.Error("the failures do not count at once, or still count at the next chance to leave")
 	}
 }

@@ -25,6 +25,8 @@ const (
 	// switchEvery is how often a connection may leave a member that answers
 	// probes, either for its preferred one or because calls keep failing.
 	switchEvery = 5 * time.Second
+	// failingFor is how long such a call counts against the member. One that goes on failing renews that.
+	failingFor = time.Second
 )
 
 // monitor chooses the member to use. Its probe is a linearizable read, which
@@ -32,14 +34,14 @@ const (
 // answer. When none can, as under overload, the connection stays where it is.
 func (c *Conn) monitor() {
 	defer close(c.done)
-	healthy, switched := true, time.Now()
+	healthy, left, triedHome, homeAfter := true, time.Now(), time.Time{}, probeEvery
 	for clock.Sleep(c.ctx, retryPause/2) {
 		if healthy {
 			pause, called := c.activity.Pause(probeEvery, quietProbeEvery)
 			clock.Await(c.ctx, called, c.probeNow, pause)
 		}
 		c.mu.Lock()
-		current, all, latency, failing := c.current, c.endpoints, c.latency, c.failing
+		current, all, latency, failing := c.current, c.endpoints, c.latency, c.isFailing(time.Now())
 		c.mu.Unlock()
 		if len(all) == 0 {
 			continue
@@ -55,18 +57,24 @@ func (c *Conn) monitor() {
 			}
 		}
 		healthy = c.race(current, all, lead, lead+timing.ProbeTimeout)
-		if !healthy || time.Since(switched) < switchEvery {
-			continue
-		}
-		if failing {
-			switched = time.Now()
+		switch {
+		case !healthy:
+		case failing && time.Since(left) >= switchEvery:
+			left, triedHome, homeAfter = time.Now(), time.Now(), switchEvery
 			c.race(all[(slices.Index(all, current)+1)%len(all)], without(all, current), 0, 500*time.Millisecond)
-		} else if current != all[0] {
-			switched = time.Now()
+		case current != all[0] && time.Since(triedHome) >= homeAfter:
+			// Any other member adds a round trip to each call, so the first tries come soon.
+			if homeAfter = min(2*homeAfter, switchEvery); time.Since(triedHome) > 2*switchEvery {
+				homeAfter = probeEvery
+			}
+			triedHome = time.Now()
 			c.race(all[0], nil, 0, timing.RoundTrip)
 		}
 	}
 }
+
+// isFailing is called with mu held.
+func (c *Conn) isFailing(now time.Time) bool { return now.Sub(c.failedAt) < failingFor }
 
 func without(all []*endpoint, e *endpoint) []*endpoint {
 	return slices.DeleteFunc(slices.Clone(all), func(each *endpoint) bool { return each == e })
