@@ -64,3 +64,30 @@ In the brief's round on six separate machines, the nodes took between 17 and 26 
 - **A node that gets almost no processor time stores too little to be measured,** so the mark for starved nodes stays too.
 - In a group of three, a node can be active for at most every shard, which is 1.5 times the mean.
 - A large round's standby gets the pieces too, so little can move once it has begun. Its next round is dealt by speed.
+
+## The first round
+
+Six nodes whose speeds differ by two did 0.67 of what equal ones would in their first round. Their logs showed three causes.
+
+- **The first speeds lacked the slowest nodes.** A saturated node knows its load last, so the first record had the three quick nodes and one slow one, and the two others kept their shares for 10 s more.
+  The first records of two rounds on separate machines had four nodes of six, and two. A record now waits for all the nodes, for up to 6 s.
+- **A move in a rush is dear.** Nearly all of 32 uploads were under way, and the new replicas fetched about a third of the round's bytes.
+- **Nothing was known before the round.** The founders now run a plain loop for 0.4 s, all at once (`speed/rehearsal.go`). It finds slower processors, quotas and a host that is busy just then. It does not find a slower disk or link.
+
+Each row is one round of 32 banks, with `cores = [0.35, 0.7]`, on four cores of a busy machine. Equal nodes took 15.3 s.
+
+| | closed after, s | first move, s | GB that the nodes read from sockets and files |
+| --- | --: | --: | --: |
+| before | 29.6 | 7 | 20.6 |
+| a load after 1.5 s, and a move from 40% busy | 20.9 | 2 | 20.0 |
+| the same, waiting for every node's load | 21.2 | 7 | 17.7 |
+| **the rehearsal, and the usual loads** | **17.1** | before the round | 16.9 |
+
+The early move was dropped. Under a quota, a node that is not yet saturated looks as quick as any other, and one run gave the largest share to a slow node.
+
+Two things on separate machines had pointed the wrong way.
+
+- **A spare was the node with the least work,** which is the slowest one once shares follow speed. In the round of a billion parameters, one that lost a quarter of its time to its host so got nearly twice the bytes of the others. The work is now divided by the speed.
+- **Only stored bytes counted as work.** Banks pass over a busy replica, which then only receives and seems quicker. A fit of those machines' samples gives 5.0 core-seconds for a GB that comes in, 3.6 for one that goes out, and 1.0 for one that is read back. So a piece that is sent on now counts half as much again.
+
+The wait between moves used to grow from 10 s to 40 s and 160 s, and a record that moved nothing counted too. It now stays at 30 s.

@@ -1,10 +1,13 @@
 package aggregator
 
 import (
+	"slices"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -86,6 +89,30 @@ func TestSlackHoldsInABusyRoundWithSlowSums(t *testing.T) {
 			}
 		}
 		wg.Wait()
+	})
+}
+
+func TestABusyLargeRoundLeavesThirdCopiesToSumsAndSurvivesTwoDisks(t *testing.T) {
+	const banks = 8
+	shape := openRoundOf(banks)
+	shape.before = func(x *wholeNodes) {
+		asLarge(8 * time.Second)(x)
+		asBusy(x)
+		x.sumBytes = updateBytes / 4
+	}
+	withWholeNodes(t, shape, func(x *wholeNodes) {
+		x.inTurn(banks, 3*time.Second, x.takeReceiptAndExpectSlack)
+		state := x.state()
+		if files := must.Get(x.node(nodeName(0))).Blobs; !files.IsLarge(state.Rounds[1]) || files.IsHuge(state.Rounds[1]) {
+			x.Fatal("the round should be large, and not huge")
+		}
+		receipts, _ := state.ReceiptsOf(round.GroupID{Round: 1})
+		if slices.ContainsFunc(receipts, func(r *record.Receipt) bool { return !r.NeedsMark }) {
+			x.Error("an update's pieces went to three replicas")
+		}
+		x.lose(nodeName(0), nodeName(1))
+		x.mustSubmit(1, banks)
+		x.mustRead(1)
 	})
 }
 

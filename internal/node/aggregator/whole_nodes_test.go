@@ -188,7 +188,7 @@ type wholeNodes struct {
 	thirdLinkTime atomic.Int64
 	// commitAt is the earliest time at which a bank commits.
 	commitAt time.Time
-	// sumBytes is as in MachineConfig. With 1, every round is large.
+	// sumBytes is as in MachineConfig. With 1, every round is huge.
 	sumBytes int
 	// pushBytes is as in MachineConfig.
 	pushBytes int64

@@ -23,7 +23,7 @@ type Memory struct {
 	aggregates cache
 	// sums has those that this node has added up, until their round retires or a later one publishes.
 	// A round may publish before its third replica has anything, and rot on two disks would then take its sums.
-	// A large round needs none, since its third replica has the pieces.
+	// A large round needs none, since its third replica has the pieces or a sum of them.
 	sums    cache
 	buffers Buffers
 }

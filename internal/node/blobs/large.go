@@ -18,6 +18,11 @@ import (
 // IsLarge reports whether a round's sums are too large to be stored and copied within seconds.
 func (s *Store) IsLarge(r *round.Round) bool { return r != nil && s.SumBytesPerNode(r) > s.largeBytes }
 
+// IsHuge reports whether they take too long for a receipt to wait for them.
+func (s *Store) IsHuge(r *round.Round) bool {
+	return r != nil && s.SumBytesPerNode(r) > place.HugeFactor*s.largeBytes
+}
+
 // SumBytesPerNode is that of package place. It is asked for every piece, so the last answer is remembered.
 func (s *Store) SumBytesPerNode(r *round.Round) int64 {
 	last := s.sumBytes.Load()

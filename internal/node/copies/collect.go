@@ -29,7 +29,7 @@ func (s *Service) Collect(ctx context.Context, n round.Number, q api.CopiesQuest
 		return nil, err
 	}
 	state, _ := s.View.State()
-	if entry := s.pendingEntry(n, q.Bank); entry != nil && !s.Blobs.IsLarge(state.Rounds[n]) {
+	if entry := s.pendingEntry(n, q.Bank); entry != nil && !s.Blobs.IsHuge(state.Rounds[n]) {
 		// The more banks wait, the less often each has the replicas asked.
 		forOthers := time.Duration(len(state.PendingIn(entry.GroupID()))/maxBatch) * answerWithin
 		saving, cancel := context.WithTimeout(ctx, min(answerWithin+forOthers, api.MaxWait))

@@ -72,14 +72,14 @@ func (s *Service) awaitOwn(ctx context.Context, n round.Number, asked []api.Copi
 }
 
 // askForSum marks a checkpoint for a saved entry that this replica lacks, because it is new or has lost a piece.
-// A pending entry gets its checkpoint anyway, and a large round's pieces are fetched.
+// A pending entry gets its checkpoint anyway, and a huge round's pieces are fetched.
 func (s *Service) askForSum(ctx context.Context, id round.GroupID, index int) {
 	_, _ = s.View.Attempt(ctx, "mark a checkpoint", func(state *rules.State) (*rules.Change, error) {
 		g, _ := state.Group(id)
 		self, _ := state.Node(s.View.Self.Name)
 		r, change := state.Rounds[id.Round], state.Checkpoint(id)
 		if change == nil || index < g.Checkpoint || index >= state.Saved(id) ||
-			!rules.WorksFor(r, self) || s.Blobs.IsLarge(r) || !state.IsCheckpointAgreed(id) {
+			!rules.WorksFor(r, self) || s.Blobs.IsHuge(r) || !state.IsCheckpointAgreed(id) {
 			return nil, nil
 		}
 		return change, nil

@@ -25,7 +25,7 @@ func (s *Service) AwaitSaved(ctx context.Context, committed *record.Receipt) *ru
 }
 
 // saveByPieces moves the mark to an entry, if the replicas have by now the pieces that it lacked at its commit.
-// That is for when no sum comes soon: the round is large, or its sums wait for an earlier bank's lost piece.
+// That is for when no sum comes soon: the round is huge, or its sums wait for an earlier bank's lost piece.
 func (s *Service) saveByPieces(ctx context.Context, entry *record.Receipt) {
 	state, _ := s.View.State()
 	r, id := state.Rounds[entry.Round], entry.GroupID()

@@ -10,12 +10,12 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
-// gatherPiece fetches the next piece that a large round's standby has missed, since no sum will bring that soon.
+// gatherPiece fetches the next piece that a huge round's standby has missed, since no sum will bring that soon.
 // It says when to go on. A piece that cannot be had is left to the fold, which reports it.
 func (r *replica) gatherPiece(
 	ctx context.Context, state *rules.State, theRound *round.Round, receipts []*record.Receipt, held int,
 ) (pause time.Duration) {
-	if theRound.IsPublished() || !r.Files.IsLarge(theRound) {
+	if theRound.IsPublished() || !r.Files.IsHuge(theRound) {
 		return timing.Idle
 	}
 	next := r.Files.PiecesEnd(state, r.id, held)

@@ -15,9 +15,9 @@ const UsualMemoryBytes = 544 << 20
 
 // Memory bounds the sums that a machine has in memory, whatever the number and the size of its models.
 //
-// A running sum that finds room in resident stays there, and takes each piece soon after its receipt. Any other
-// lives on the disk. When a checkpoint or the close asks for it, it waits for room in passing, is read, takes
-// the pieces that have come since, and is written again.
+// A running sum that finds room in resident, or in the machine's surplus, stays there, and takes each piece soon after
+// its receipt. Any other lives on the disk. When a checkpoint or the close asks for it, it waits for room in passing,
+// is read, takes the pieces that have come since, and is written again.
 type Memory struct{ resident, passing *budget }
 
 // NewMemory returns room for so many bytes of sums that stay, and a quarter as many of sums that pass through.
@@ -102,10 +102,14 @@ func (r *replica) settle(theRound *round.Round) {
 		return
 	}
 	bytes := packedBytes(theRound, r.id.Shard)
-	if bytes*r.shardsOnDuty(theRound) > leastResidentPart*r.memory.resident.size {
-		return
+	var release func()
+	if bytes*r.shardsOnDuty(theRound) <= leastResidentPart*r.memory.resident.size {
+		release = r.memory.resident.try(bytes)
 	}
-	if release := r.memory.resident.try(bytes); release != nil {
+	if release == nil && r.Surplus.Borrow(bytes) {
+		release = func() { r.Surplus.Return(bytes) }
+	}
+	if release != nil {
 		r.room, r.running = room{release, true}, nil
 	}
 }

@@ -3,8 +3,10 @@ package fold
 import (
 	"slices"
 	"testing"
+	"testing/fstest"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/node/host"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
@@ -28,6 +30,22 @@ func TestASumOnTheDiskIsTheSameAndTakesNoMemoryBetweenCheckpoints(t *testing.T) 
 			}
 			x.expectSums(receipts+1, x.a, x.b)
 		}
+	})
+}
+
+func TestASumStaysInTheMemoryThatAMachineHasToSpare(t *testing.T) {
+	withCluster(t, func(t *testing.T, x *cluster) {
+		total := []byte("MemTotal: 8000000 kB\nMemAvailable: 8000000 kB\n")
+		x.a.memory, x.a.Surplus = NewMemory(1).share(), host.NewSurplus(fstest.MapFS{"proc/meminfo": {Data: total}})
+		x.upload(5, x.a, x.b)
+		if x.work(x.a, x.b); !x.a.hasSumInMemory() {
+			t.Fatal("the sum waits on the disk for a checkpoint")
+		}
+		x.close()
+		if x.work(x.a, x.b); x.a.hasSumInMemory() {
+			t.Fatal("the last sum stays in memory")
+		}
+		x.expectSums(1, x.a, x.b)
 	})
 }
 

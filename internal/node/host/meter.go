@@ -21,6 +21,8 @@ const (
 	LoadSpan = spanSamples * sampleEvery
 
 	sampleEvery, leastSamples, spanSamples = time.Second, 4, 10
+	// The threads' time may be so many samples old, since a collection holds up a starved node.
+	staleSamples = 5
 	// With less than leastBytes in leanSamples, a node's time goes to other things than the pieces.
 	leastBytes, leanSamples = 8 << 20, 3
 	// No more than mostWrites count as under way, since a checkpoint begins dozens at once.
@@ -76,6 +78,14 @@ func (m *Meter) note(writes, bytes int) sample {
 	return m.totals
 }
 
+// Sent is told of pieces that went to another node. To send one costs about half as much as to receive and store it.
+// A nil Meter ignores it.
+func (m *Meter) Sent(bytes int) {
+	if m != nil {
+		m.note(0, bytes/2)
+	}
+}
+
 // Arrived is told how long a copy took on its way from another node, apart from the distance. The quickest
 // shows what this node's link can carry, whatever has held up the others. A nil Meter ignores it.
 func (m *Meter) Arrived(bytes int64, took time.Duration) {
@@ -91,7 +101,10 @@ func (m *Meter) Arrived(bytes int64, took time.Duration) {
 func (m *Meter) Run(ctx context.Context, root fs.FS, activity *clock.Activity) {
 	for activity.Sleep(ctx, sampleEvery, timing.Idle) {
 		m.sample(func(stale processorTime) (_, _ processorTime) {
-			return readThreadsTime(stale), readMachineTime(root, runtime.GOMAXPROCS(0))
+			if machine := readMachineTime(root, runtime.GOMAXPROCS(0)); machine.total > 0 {
+				return collectedThreadsTime(), machine // which is fresh, and so spares the node a collection
+			}
+			return readThreadsTime(stale), processorTime{}
 		})
 	}
 }
@@ -106,7 +119,7 @@ func (m *Meter) sample(read func(stale processorTime) (threads, machine processo
 	if back := min(n, leanSamples); n > 0 && now.bytes-samples[n-back].bytes < int64(leastBytes*back/leanSamples) {
 		samples = nil
 	} else if n > 0 {
-		now.threads, now.machine = read(samples[max(n-2, 0)].threads)
+		now.threads, now.machine = read(samples[max(n-staleSamples, min(n-1, 1))].threads)
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -135,17 +148,18 @@ func readMachineTime(root fs.FS, cores int) (t processorTime) {
 }
 
 // readThreadsTime runs the collector if the time is still a stale one, since only that brings it up to date.
-// A node that works collects about once a second anyway.
 func readThreadsTime(stale processorTime) processorTime {
-	read := func() processorTime {
-		s := []metrics.Sample{{Name: "/cpu/classes/idle:cpu-seconds"}, {Name: "/cpu/classes/total:cpu-seconds"}}
-		metrics.Read(s)
-		return processorTime{s[0].Value.Float64(), s[1].Value.Float64()}
-	}
-	if stale.total == 0 || read() == stale {
+	if stale.total == 0 || collectedThreadsTime() == stale {
 		runtime.GC()
 	}
-	return read()
+	return collectedThreadsTime()
+}
+
+// collectedThreadsTime is as it was at the last collection.
+func collectedThreadsTime() processorTime {
+	s := []metrics.Sample{{Name: "/cpu/classes/idle:cpu-seconds"}, {Name: "/cpu/classes/total:cpu-seconds"}}
+	metrics.Read(s)
+	return processorTime{s[0].Value.Float64(), s[1].Value.Float64()}
 }
 
 // Load returns nil unless the node has had work for some seconds. So does a nil Meter.
@@ -165,6 +179,7 @@ func (m *Meter) Load() *api.Load {
 	span := last.at.Sub(first.at).Seconds()
 	writes := (last.writing - first.writing).Seconds() / span
 	load := &api.Load{
+		Seconds:        span,
 		BytesPerSecond: float64(last.bytes-first.bytes) / span,
 		Processor:      max(last.threads.busySince(first.threads), last.machine.busySince(first.machine)),
 		Disk:           writes / (1 + writes), // A queue that is so long on average is in use for that part of the time.

@@ -33,7 +33,8 @@ func TestALoadIsKnownOnlyWhileThereIsWork(t *testing.T) {
 			if (load != nil) != (i >= leastSamples) {
 				t.Fatalf("after %d s the load is %+v", i, load)
 			}
-			if want := (api.Load{BytesPerSecond: 20e6, Processor: 0.5, Disk: 0.5, Link: 0.2}); load != nil && *load != want {
+			want := api.Load{Seconds: float64(min(i-1, spanSamples)), BytesPerSecond: 20e6, Processor: 0.5, Disk: 0.5, Link: 0.2}
+			if load != nil && *load != want {
 				t.Fatalf("the load is %+v", load)
 			}
 		}
@@ -59,5 +60,13 @@ func TestTheMachinesTimeCountsOnlyIfAllItsCoresAreTheNodes(t *testing.T) {
 		if got := readMachineTime(root, cores).busySince(processorTime{}); got != want {
 			t.Errorf("for a node with %d cores, the machine is %v busy, want %v", cores, got, want)
 		}
+	}
+}
+
+func TestAPieceThatIsSentOnCountsHalfAsMuchAgain(t *testing.T) {
+	var m Meter
+	m.Writing(1000)()
+	if m.Sent(1000); m.totals.bytes != 1500 {
+		t.Errorf("the work is %d bytes", m.totals.bytes)
 	}
 }

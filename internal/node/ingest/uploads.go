@@ -68,11 +68,11 @@ func (s *Service) IsArriving(n round.Number, bank round.Bank) bool {
 	return u.round == n && u.banks[bank] != nil && time.Since(u.banks[bank].heardAt) < arrivingWithin
 }
 
-// pushesThird reports whether a bank's pieces go to all three replicas. A large round's always do, since its sums
+// pushesThird reports whether a bank's pieces go to all three replicas. A huge round's always do, since its sums
 // would take too long.
 func (s *Service) pushesThird(r *round.Round, bank round.Bank) bool {
-	if isLarge := s.Blobs.IsLarge(r); isLarge || r.Phase != round.Open || s.PushBytes < 0 {
-		return isLarge
+	if isHuge := s.Blobs.IsHuge(r); isHuge || r.Phase != round.Open || s.PushBytes < 0 {
+		return isHuge
 	}
 	banks, each := int64(r.Banks/len(r.Groups)), r.Params.WholeUpdateBytes()
 	isCheap := banks*(each+bankBytes) <= s.PushBytes && s.Pace.AtBest(int(banks*each)) <= max(r.Deadline, narrowAfter)

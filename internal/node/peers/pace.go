@@ -37,6 +37,9 @@ const (
 // is overspent, a peer can have only one late transfer, which must be much later. While most peers are late, none is.
 // Neither holds for a peer that has fallen silent, or has just been overtaken, so neither delays a failover.
 type Pace struct {
+	// Sent, if set, is told the size of each copy that another node has taken.
+	Sent func(bytes int)
+
 	self    round.NodeName
 	others  func() int
 	suspect func(round.NodeName)

@@ -93,6 +93,9 @@ func (t *Transfer) End(err error) {
 	// This node's own disk is held to the peers' rates, and says nothing of them.
 	if t.hasSucceeded && t.bytes > 0 && t.Peer != t.pace.self {
 		t.pace.rate(t.Peer, t.way, t.bytes, time.Since(t.began))
+		if t.way == outward && t.pace.Sent != nil {
+			t.pace.Sent(t.bytes)
+		}
 	}
 }
 

@@ -2,10 +2,33 @@ package place
 
 import "github.com/sealedsum/sealedsum/internal/shared/round"
 
-// LargeSumBytes is the most of a round's sums that a node is counted on to store and copy within seconds.
-// A round with more is large: its pieces go to all three replicas, and its checkpoints are further apart.
-// journal/large-rounds.md has the reasons.
-const LargeSumBytes = 120 << 20
+// journal/large-rounds.md has the reasons for these.
+const (
+	// LargeSumBytes is the most of a round's sums that a node is counted on to store and copy within seconds.
+	// A round with more is large: its checkpoints are further apart, and its results are written only once.
+	LargeSumBytes = 120 << 20
+	// A round with HugeFactor times as much is huge. A bank would give up before a checkpoint had saved its entry,
+	// so its pieces always go to all three replicas.
+	HugeFactor = 8
+)
+
+type size int
+
+const (
+	usual size = iota
+	large
+	huge
+)
+
+func sizeOf(r *round.Round) size {
+	switch bytes := SumBytesPerNode(r); {
+	case bytes > HugeFactor*LargeSumBytes:
+		return huge
+	case bytes > LargeSumBytes:
+		return large
+	}
+	return usual
+}
 
 // SumBytesPerNode is about how much of a round's sums the busiest node keeps.
 // One that is alone in its zone may be a replica of every shard.

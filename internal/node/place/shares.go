@@ -11,8 +11,8 @@ import (
 // journal/shares-by-speed.md has the runs behind these numbers.
 const (
 	// standbyWork is what standing by for a shard costs, as a part of taking its pieces.
-	// In a large round the standby gets the pieces too, and only does not add them up.
-	standbyWork, largeStandbyWork = 0.15, 0.8
+	// In a huge round the standby gets the pieces too, and only does not add them up.
+	standbyWork, hugeStandbyWork = 0.15, 0.8
 	// leastGain is the part of the busiest node's work that must be at stake before anything moves.
 	leastGain = 0.08
 	// moveCost keeps a shard where it is unless a move takes it from a node that has this much more to do, in shards.
@@ -29,13 +29,13 @@ func Balance(nodes []round.Node, r *round.Round) (_ [][]round.ReplicaSet, isBett
 	if !hasSpeeds(nodes) && len(r.Former) == 0 {
 		return r.Groups, false
 	}
-	isLarge := SumBytesPerNode(r) > LargeSumBytes
-	// A large round's sums take too long to copy, so they move only before there are any.
-	for _, mayReplace := range []bool{!isLarge || r.Revision == 0, false} {
-		d := newDealer(nodes, r.Groups, isLarge)
+	isHuge := sizeOf(r) == huge
+	// A huge round's sums take too long to copy, so they move only before there are any.
+	for _, mayReplace := range []bool{!isHuge || r.Revision == 0, false} {
+		d := newDealer(nodes, r.Groups, isHuge)
 		before, dealt := d.busiest(), *r
 		dealt.Groups = d.deal(r.Groups, mayReplace)
-		if isLarge == (SumBytesPerNode(&dealt) > LargeSumBytes) && d.busiest() < (1-leastGain)*before {
+		if sizeOf(&dealt) == sizeOf(r) && d.busiest() < (1-leastGain)*before {
 			return dealt.Groups, true
 		}
 	}
@@ -55,10 +55,10 @@ type dealer struct {
 	idle []round.NodeName
 }
 
-func newDealer(nodes []round.Node, groups [][]round.ReplicaSet, isLarge bool) *dealer {
+func newDealer(nodes []round.Node, groups [][]round.ReplicaSet, isHuge bool) *dealer {
 	d := &dealer{nodes: map[round.NodeName]round.Node{}, work: map[round.NodeName]float64{}, standby: standbyWork}
-	if isLarge {
-		d.standby = largeStandbyWork
+	if isHuge {
+		d.standby = hugeStandbyWork
 	}
 	for _, replicas := range slices.Concat(groups...) {
 		d.count(replicas, 1)

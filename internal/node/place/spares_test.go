@@ -59,3 +59,13 @@ func TestOnlyALargeClusterSparesItsVotersAndNoGroupOutgrowsItsRecord(t *testing.
 		}
 	}
 }
+
+func TestASlowerNodeIsNotTheSpareBecauseItHasLessWork(t *testing.T) {
+	h := &round.Head{Nodes: []round.Node{
+		{Name: "a", Down: true}, {Name: "b"}, {Name: "c"}, {Name: "d", Speed: 150}, {Name: "e", Speed: 50},
+	}}
+	before := []round.ReplicaSet{{"a", "b", "c"}, {"d", "b", "c"}, {"d", "c", "b"}, {"e", "c", "b"}}
+	if got, _ := place.ReplaceUnfit(h, round.Node.TakesWork, before); got[0][0][0] != "d" {
+		t.Errorf("the spare is %s, and d has twice the work of e with three times the speed", got[0][0][0])
+	}
+}

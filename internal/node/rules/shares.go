@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/sealedsum/sealedsum/internal/node/place"
+	"github.com/sealedsum/sealedsum/internal/shared/residue"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -60,6 +61,13 @@ func (s *State) NoteSpeeds(measured map[round.NodeName]float64) *Change {
 		return nil
 	}
 	return c
+}
+
+// IsHeavy reports whether a round's updates would keep each node at work for some seconds.
+func (s *State) IsHeavy() bool {
+	const bytesForNode = 512 << 20
+	params, err := residue.New(s.Settings.Key.Residue)
+	return err == nil && int64(s.banksIn(s.Newest+1))*params.WholeUpdateBytes() >= bytesForNode*int64(len(s.Nodes))
 }
 
 // ShareOut deals the open round's shards by the speeds that are recorded. It returns nil if that would change little.

@@ -21,8 +21,10 @@ const (
 	// Below busyFrom no queue forms. A neighbour has room if it is less than roomyBelow times as busy.
 	busyFrom, roomyBelow = 0.8, 0.8
 	// settleTime follows a move, until the loads no longer show the time before it.
-	// A move costs each upload under way some new acks, so that time grows by settleFactor with each in one round.
-	settleTime, settleFactor = host.LoadSpan, 4
+	// The new replicas must fetch the pieces of the uploads under way, so later moves in one round are further apart.
+	settleTime, laterSettleTime = host.LoadSpan, 3 * host.LoadSpan
+	// A node that knows no load once another has for so long has next to no work.
+	allKnowWithin = 6 * time.Second
 	// A survey that changes nothing is repeated after restPerNode for each node, which bounds the calls to any one.
 	restPerNode = time.Second / 4
 )
@@ -84,18 +86,21 @@ func (j *Judge) isSettled(state *rules.State) bool {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	if state.Newest != j.round {
-		j.round, j.settle = state.Newest, 0
+		j.round, j.moves = state.Newest, 0
 	}
 	if !haveSameShares(j.nodes, state.Nodes) {
 		if j.nodes != nil {
 			j.changedAt = time.Now()
 			if !slices.EqualFunc(j.nodes, state.Nodes, func(x, y round.Node) bool { return x.Speed == y.Speed }) {
-				j.settle = max(settleFactor*j.settle, settleTime)
+				j.moves++
 			}
 		}
 		j.nodes = state.Nodes
 	}
-	return time.Since(j.changedAt) >= max(j.settle, settleTime)
+	if j.moves > 1 {
+		return time.Since(j.changedAt) >= laterSettleTime
+	}
+	return time.Since(j.changedAt) >= settleTime
 }
 
 func haveSameShares(a, b []round.Node) bool {
@@ -104,9 +109,13 @@ func haveSameShares(a, b []round.Node) bool {
 	})
 }
 
+func workingIn(s *rules.State) []round.Node {
+	return slices.DeleteFunc(slices.Clone(s.Nodes), func(n round.Node) bool { return !n.TakesWork() })
+}
+
 // survey reports whether it has changed anything.
 func (j *Judge) survey(ctx context.Context, state *rules.State) bool {
-	working := slices.DeleteFunc(slices.Clone(state.Nodes), func(n round.Node) bool { return !n.TakesWork() })
+	working := workingIn(state)
 	speeds, loads := map[round.NodeName]float64{}, map[round.NodeName]api.Load{}
 	own, hasRoom := j.Meter.Load(), false
 	for i, health := range peers.Survey(ctx, working, timing.ProbeTimeout, j.Peers.Health) {
@@ -115,9 +124,15 @@ func (j *Judge) survey(ctx context.Context, state *rules.State) bool {
 			speeds[working[i].Name], loads[working[i].Name] = health.Load.Speed(), *health.Load
 		}
 	}
-	if !hasRoom {
+	// The slowest nodes are the last to know their loads, and it is they that need a smaller share.
+	if !hasRoom || len(speeds) < len(working) && own.Seconds < allKnowWithin.Seconds() {
 		return false
 	}
+	return j.record(ctx, state, speeds, "loads", loads)
+}
+
+// record reports whether some speeds, measured while the view was state, have changed anything.
+func (j *Judge) record(ctx context.Context, state *rules.State, speeds map[round.NodeName]float64, why ...any) bool {
 	// If the ledger cannot be reached, the next probes lead here again.
 	change, _ := j.View.Update(ctx, func(s *rules.State) (*rules.Change, error) {
 		if !haveSameShares(s.Nodes, state.Nodes) {
@@ -126,7 +141,7 @@ func (j *Judge) survey(ctx context.Context, state *rules.State) bool {
 		return s.NoteSpeeds(speeds), nil
 	})
 	if change != nil {
-		j.Log.Info("recorded the nodes' speeds", "moved", len(change.Rounds) > 0, "loads", loads)
+		j.Log.With(why...).Info("recorded the nodes' speeds", "moved", len(change.Rounds) > 0)
 	}
 	return change != nil
 }

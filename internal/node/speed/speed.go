@@ -16,6 +16,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/node/host"
@@ -78,6 +79,7 @@ type Judge struct {
 	// Naps are this node's own. The caller takes them.
 	Naps         Naps
 	wake, uneven clock.Signal
+	rehearsal    atomic.Int64
 
 	mu        sync.Mutex
 	histories map[round.NodeName]*history
@@ -90,9 +92,9 @@ type Judge struct {
 	// nodes are the records by which the shards are dealt, since changedAt.
 	nodes     []round.Node
 	changedAt time.Time
-	// settle is how long the speeds that were last recorded in round must stay.
-	round  round.Number
-	settle time.Duration
+	// moves is how often speeds have been recorded in round.
+	round round.Number
+	moves int
 }
 
 // history is what a Judge remembers of one node.
@@ -119,6 +121,7 @@ func New(c Config) *Judge {
 		return len(state.Nodes) - 1
 	}
 	j.Pace = peers.NewPace(c.Self, others, j.Suspect)
+	j.Pace.Sent = c.Meter.Sent
 	return j
 }
 
@@ -180,6 +183,7 @@ func (j *Judge) Run(ctx context.Context) {
 	var trials sync.WaitGroup
 	defer trials.Wait()
 	trials.Go(func() { j.keepSharesEven(ctx) })
+	trials.Go(func() { j.rehearse(ctx) })
 	for ctx.Err() == nil {
 		state, changed := j.View.Head()
 		j.isSettled(state) // so that it notes when a change came

@@ -1,0 +1,75 @@
+package speed
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/node/host"
+	"github.com/sealedsum/sealedsum/internal/node/peers"
+	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
+)
+
+// To move a shard within a round costs the pieces that are under way. So the founders of a cluster with heavy rounds
+// time their processors before the first, all at once, since they may share a machine (journal/shares-by-speed.md).
+const (
+	// rehearseAfter lets the last of them finish its start.
+	rehearseAfter, rehearseFor = time.Second, 400 * time.Millisecond
+	// So short a measure is believed only if the quickest and the slowest differ by this factor.
+	rehearsedFactor = 1.5
+	// The first node asks the others so often for their results.
+	rehearsalSurveys = 8
+)
+
+// Rehearsal is what this node has measured in that way, or 0.
+func (j *Judge) Rehearsal() int64 { return j.rehearsal.Load() }
+
+func (j *Judge) rehearse(ctx context.Context) {
+	if j.Meter == nil {
+		return
+	}
+	state, changed := j.View.Head()
+	for ctx.Err() == nil && !haveAllJoined(state) {
+		clock.Await(ctx, changed, nil, timing.Idle)
+		state, changed = j.View.Head()
+	}
+	if !isNew(state) || !state.IsHeavy() || !clock.Sleep(ctx, rehearseAfter) {
+		return
+	}
+	j.rehearsal.Store(host.Rehearse(rehearseFor))
+	for i := 0; i < rehearsalSurveys && clock.Sleep(ctx, timing.Retry) && !j.compareRehearsals(ctx); i++ {
+	}
+}
+
+func haveAllJoined(s *rules.State) bool {
+	return len(s.Nodes) > 0 && !slices.ContainsFunc(workingIn(s), func(n round.Node) bool { return n.Incarnation == 0 })
+}
+
+// isNew is false once a round has published, a node has restarted, or speeds are known from real work.
+func isNew(s *rules.State) bool {
+	return s.Latest == 0 && !slices.ContainsFunc(s.Nodes, func(n round.Node) bool { return n.Incarnation > 1 || n.Speed != 0 })
+}
+
+// compareRehearsals returns false while it lacks some node's result.
+func (j *Judge) compareRehearsals(ctx context.Context) (isDone bool) {
+	state, _ := j.View.Head()
+	working := workingIn(state)
+	if len(working) == 0 || working[0].Name != j.Self || !isNew(state) {
+		return true
+	}
+	speeds := map[round.NodeName]float64{}
+	for i, health := range peers.Survey(ctx, working, timing.ProbeTimeout, j.Peers.Health) {
+		if health == nil || health.Rehearsal <= 0 {
+			return false
+		}
+		speeds[working[i].Name] = float64(health.Rehearsal)
+	}
+	if all := slices.Collect(maps.Values(speeds)); slices.Max(all) >= rehearsedFactor*slices.Min(all) {
+		j.record(ctx, state, speeds, "rehearsed", speeds)
+	}
+	return true
+}
