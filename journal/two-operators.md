@@ -62,6 +62,23 @@ The price is that an outage which needs an operator now waits for two. `sealedsu
 
 This table is by reading.
 
+## An operator who never pauses
+
+An order names the one before it. So an operator near the nodes could make every order of another lapse, even the one that revokes it. In a test in simulated time, with an order
+every 100 ms and the other operator 200 ms away, the other got nothing in for as long as it tried.
+
+| option | verdict |
+| --- | --- |
+| A rate for each operator | Orders that are evenly spaced still starve an operator whose round trips take longer than the space |
+| A pause after every 64 orders, kept in the ledger's head | It changes the wire, and enrolling 10,000 banks would take five minutes more with nobody waiting |
+| **A node that has seen an order overtaken makes an operator wait 2 s between two of its own** | Chosen. It costs nothing while nobody waits. The loser tries every node, so all soon hold the other back |
+
+A false claim to be waiting costs the others 2 s for each order, and no more. Orders that were signed ahead are refused meanwhile, or they would all wait at once.
+`TestAnOperatorWhoOrdersWithoutPauseKeepsNoOtherWaiting` fails without the rule. A lying node can still file the flooder's orders, but it can stop the service anyway.
+
+No small rule bounds the length of the chain or the roster. An honest operator enrols 10,000 banks in a row, and opens a round every second, so any quota that lets it work lets another
+add millions of orders in a month. That needs a signed summary in place of the chain's beginning. The flooder can now be revoked in seconds, which bounds the harm by the time until somebody notices.
+
 ## Tests
 
 `client/two_operators_test.go` gives each order with no approval and with four false ones, to a node and to a view, and shows some to a bank. `two-operators.txtar` has the commands, and a lost kit. `a-recovery-takes-two-operators.txtar` has a recovery.
@@ -70,7 +87,7 @@ Outside scripts that deal a federation with two operators, and then have one of 
 
 ## What is open
 
-- The chain of orders and the roster never shrink. So an operator can leave both longer for good, and can keep the others' orders waiting by giving its own without pause.
+- The chain of orders and the roster never shrink. So an operator can leave both longer for good.
 - An operator and a lying node can abandon a round that has receipts, by calling it empty. Only the node that takes the order checks that.
 - Whoever is shown an order without its chain cannot tell that its proposal was withdrawn. So a signed proposal to revoke a node, with a second operator and a lying node, still counts with some readers.
 - A restore can take several turns of the two operators. It took five commands when it had to repeat the rule itself, a new key and a revert.
