@@ -28,6 +28,7 @@ Entries are not updated when later work changes a figure or [a word](places.md#o
 | **The design** | |
 | [audit-log](audit-log.md) | what a node records of its callers, at what cost, and why a flood cannot erase it |
 | [who-is-ready](who-is-ready.md) | members' versions without more writes to the ledger, and a node that was left behind |
+| [planted-authorities](planted-authorities.md) | why a certificate names all the authorities, and how a state folder's are verified |
 | [own-ca-and-hsm](own-ca-and-hsm.md) | a signing command in place of a library, why kits do not trust the root, and new authorities as letters |
 | [revert](revert.md) | how a bad round is undone, pinned rounds, declines and notes |
 | [two-operators](two-operators.md) | which orders take two, and how the second signature travels |

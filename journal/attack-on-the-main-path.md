@@ -61,6 +61,8 @@ No numbered promise is weaker, but two things are:
 - To replace the authorities used to end a leak of their keys. Now a thief who gets a letter delivered first stays trusted at that member, and only the comparison of fingerprints shows it.
 - A read-only kit used to fix whom its owner trusts. Now its state folder can add to that, with no signature. The mend would be to keep the signed letters there, and to verify them from the kit's own authorities at each start.
 
+[Both were mended later](planted-authorities.md).
+
 ## The promises under load
 
 Two runs recorded each call of eight banks, an auditor and a reader at each node, while nodes were killed, paused, cut off, starved, or given empty and old disks.

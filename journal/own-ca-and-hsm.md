@@ -53,7 +53,7 @@ restart, because etcd reads its roots once.
 **What became weaker.** A thief of the old key could always speak as anybody. With an operator's certificate, which he
 can issue, he can now also plant an authority of his own in the kits, and that outlasts the old key. Only a check
 outside the cluster can find that, so the manual has members compare fingerprints after a leak. Likewise, a read-only
-kit's state folder can now add authorities.
+kit's state folder can now add authorities. [Both were mended later](planted-authorities.md).
 
 ## What was run
 
@@ -63,4 +63,4 @@ it noted from outside. Once, by script, five nodes and six banks with keys in fi
 SoftHSM by letters alone, with a checked round after each step. No real HSM was tried.
 
 That run showed an older fault: after a bank has new private keys, `sealedsum check` warns of the cluster's letter for
-its old ones. Rounds are not affected.
+its old ones. Rounds are not affected, and it has since been fixed.

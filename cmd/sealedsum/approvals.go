@@ -40,7 +40,7 @@ func printProposed(w io.Writer, asJSON bool, proposed []*operate.Proposed) {
 	for _, p := range proposed {
 		fmt.Fprintf(w, "Proposed: %s.\n", p.What())
 	}
-	fmt.Fprintln(w, "That is NOT in effect yet. It cannot be undone, so another operator must give the same command.")
+	fmt.Fprintln(w, "That is NOT in effect yet. Another operator must give the same command.")
 }
 
 // goesOn reports whether a command's later steps are to be tried after one that has ended so. Those that only wait for

@@ -144,7 +144,12 @@ func takeRenewal(dir, trustDir, file string) error {
 	if err := identity.WidenTrust(dir, trustDir); err != nil {
 		return err
 	}
-	if err := inbox.Accept(dir, bundle, ""); err != nil && !errors.Is(err, kit.ErrOldLetter) {
+	federation, err := kit.ReadFederation(dir)
+	if err != nil {
+		return err
+	}
+	err = inbox.Receive(&kit.Kit{Dir: dir, Federation: federation, HasTrustByHand: true}, bundle)
+	if err != nil && !errors.Is(err, kit.ErrOldLetter) {
 		return fmt.Errorf("%s: %w", file, err)
 	}
 	return nil

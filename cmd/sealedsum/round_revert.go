@@ -55,7 +55,8 @@ func ofReverting(to round.Number) consequence {
 			return nil
 		}
 		if to < latest {
-			effects = append(effects, fmt.Sprintf("DISCARDED: the training of rounds %d to %d.", to+1, latest))
+			effects = append(effects, fmt.Sprintf(
+				"DISCARDED: the training of rounds %d to %d. Another revert can bring back only that.", to+1, latest))
 		}
 		if now.status.NewestRound > latest && now.status.Phase != "" {
 			effects = append(effects, fmt.Sprintf("LOST: round %d, with the receipts of %d banks.",

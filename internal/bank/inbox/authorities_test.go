@@ -2,7 +2,6 @@ package inbox_test
 
 import (
 	"os"
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -25,11 +24,6 @@ func TestNewAuthoritiesComeByLetter(t *testing.T) {
 		f.join(name)
 	}
 	running := must.Get(kit.Open(f.kit("alder"))).Credentials
-	readOnly := filepath.Join(t.TempDir(), "alder")
-	must.Do(os.CopyFS(readOnly, os.DirFS(f.kit("alder"))))
-	for _, entry := range must.Get(os.ReadDir(readOnly)) {
-		must.Do(os.Chmod(filepath.Join(readOnly, entry.Name()), 0o700))
-	}
 	isCurrent := func(c *identity.Credentials) {
 		t.Helper()
 		c.Certificate() // as every call does
@@ -68,6 +62,4 @@ func TestNewAuthoritiesComeByLetter(t *testing.T) {
 	isCurrent(must.Get(kit.Open(f.kit("birch"))).Credentials)
 	f.refuses("a letter of the retired authority", both, "", "did not sign it")
 
-	// A read-only kit keeps its first files, and finds the new ones in its spare folder.
-	isCurrent(must.Get(identity.LoadWithSpare(readOnly, f.kit("alder"))))
 }

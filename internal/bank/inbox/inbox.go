@@ -74,6 +74,10 @@ func Receive(k *kit.Kit, bundle *mail.Bundle) error {
 	if err != nil && !hasOnlyKeys {
 		return err
 	}
+	plans, err := bundle.PlansOf(letter)
+	if err != nil {
+		return err
+	}
 	keys, err := unsealKeys(k.Dir, answersRequest, letter, bundle)
 	if err != nil {
 		return err
@@ -84,7 +88,7 @@ func Receive(k *kit.Kit, bundle *mail.Bundle) error {
 	if err := takeNewFounders(k.Dir, letter.Files); err != nil {
 		return err
 	}
-	return k.TakeLetter(letter, bundle)
+	return k.TakeLetter(letter, plans[letter.Trust])
 }
 
 // takeNewFounders is for a node that has asked, in the kit that it had, to be a founder of a restored cluster.
@@ -223,7 +227,7 @@ func join(dir string, answer *mail.Bundle, fingerprint string) error {
 	if err := k.AddKeys(keys); err != nil {
 		return err
 	}
-	return k.TakeCertificate(letter)
+	return k.TakeLetter(letter, nil) // The files have the authorities.
 }
 
 // answerFiles are the only files that an answer may bring.

@@ -29,6 +29,12 @@ import (
 // renewalPath is all that a connection without a verified certificate can ask for.
 const renewalPath = "/v1/peer/renewal"
 
+// renewal is the answer there. Trust has the authorities that the letter's certificate should name.
+type renewal struct {
+	mail.Signed
+	Trust []byte `json:"trust,omitempty"`
+}
+
 // openRenewed opens a node's kit. If its certificate has expired, it first asks the other nodes for the renewal.
 func openRenewed(ctx context.Context, kitDir string, log *slog.Logger) (*kit.Kit, kit.NodeConfig, error) {
 	k, config, err := kit.OpenNodeOfAnyAge(kitDir)
@@ -53,14 +59,12 @@ func fetchRenewal(ctx context.Context, k *kit.Kit, others []kit.Address, log *sl
 	ctx, cancel := context.WithTimeout(ctx, timing.Handshake)
 	defer cancel()
 	var failures []error
-	for answer := range peers.All(ctx, others, func(ctx context.Context, peer kit.Address) (*mail.Letter, error) {
+	for answer := range peers.All(ctx, others, func(ctx context.Context, peer kit.Address) (renewal, error) {
 		conn := api.Dial(peer.URL, k.Credentials.LapsedClientTLS(peer.Name), nil)
 		defer conn.CloseIdle()
-		var signed mail.Signed
-		if err := conn.Call(ctx, http.MethodGet, renewalPath, nil, &signed); err != nil {
-			return nil, err
-		}
-		return signed.Open(k.Credentials, k.Federation.Genesis)
+		var answer renewal
+		err := conn.Call(ctx, http.MethodGet, renewalPath, nil, &answer)
+		return answer, err
 	}) {
 		from, err := others[answer.Index].Name, answer.Err
 		if err == nil {
@@ -78,11 +82,15 @@ func fetchRenewal(ctx context.Context, k *kit.Kit, others []kit.Address, log *sl
 }
 
 // takeRenewal takes a letter only for the key in use. Another node must not choose when a requested key takes over.
-func takeRenewal(k *kit.Kit, letter *mail.Letter) error {
+func takeRenewal(k *kit.Kit, answer renewal) error {
+	letter, err := answer.Open(k.Credentials, k.Federation.Genesis)
+	if err != nil {
+		return err
+	}
 	if letter.To() != k.Credentials.Self() {
 		return errors.New("it sent a letter for another key")
 	}
-	return k.TakeCertificate(letter)
+	return k.TakeLetter(letter, answer.Trust)
 }
 
 // withRenewals keeps connections without a verified certificate away from the API.
@@ -102,7 +110,7 @@ func (m *machine) withRenewals(next http.Handler) http.Handler {
 			return
 		}
 		w.Header().Set("Content-Type", "application/json")
-		_ = json.NewEncoder(w).Encode(answer)
+		_ = json.NewEncoder(w).Encode(renewal{*answer, m.kit.Credentials.TrustNews()})
 	})
 }
 

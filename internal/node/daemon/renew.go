@@ -96,7 +96,7 @@ func (m *machine) takeLetter(ctx context.Context, after uint64) error {
 	if err != nil {
 		return err
 	}
-	if err := m.kit.TakeLetter(letter, bundle); errors.Is(err, kit.ErrOldLetter) {
+	if err := m.kit.TakeLetter(letter, bundle.Plans[letter.Trust]); errors.Is(err, kit.ErrOldLetter) {
 		return nil
 	} else if err != nil {
 		return err

@@ -154,7 +154,7 @@ func TestANodeTakesARenewalAgainIfItsCopyHasRotted(t *testing.T) {
 		must.Do(os.MkdirAll(x.kit.Spare, 0o700))
 		must.Do(os.WriteFile(filepath.Join(x.kit.Spare, identity.CertFile), identity.EncodeCertificate(&rotten), 0o644))
 		must.Do(kit.WriteEdition(x.kit.Spare, edition))
-		if err := takeRenewal(x.kit, letter); err != nil || !x.expires().Equal(rotten.NotAfter) {
+		if err := takeRenewal(x.kit, renewal{Signed: signed}); err != nil || !x.expires().Equal(rotten.NotAfter) {
 			x.Fatalf("the node's certificate ends at %v, and it refuses its renewal: %v", x.expires(), err)
 		}
 	})

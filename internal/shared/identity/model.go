@@ -6,7 +6,9 @@ package identity
 func (c *Credentials) ForModel(name string) *Credentials {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	scoped := &Credentials{dir: c.dir, spare: c.spare, trustDir: c.trustDir, pair: c.pair, version: c.version, model: name}
+	scoped := &Credentials{
+		dir: c.dir, spare: c.spare, hasSpareTrust: c.hasSpareTrust, pair: c.pair, version: c.version, model: name,
+	}
 	scoped.trust.Store(c.trust.Load())
 	return scoped
 }

@@ -55,12 +55,15 @@ func (t *trust) Fingerprint() string {
 }
 
 // Trust is the authorities of a kit that has no certificate yet.
-type Trust struct{ trust }
+type Trust struct {
+	trust
+	steps []step // since the files in the kit's own folder
+}
 
 // ReadTrust reads what [Authority.WriteTrust] wrote.
 func ReadTrust(dir string) (*Trust, error) {
 	t, err := readTrust(dir)
-	return &Trust{t}, err
+	return &Trust{trust: t}, err
 }
 
 // fingerprintDigits is Crockford's alphabet, which has no two signs that look alike.

@@ -88,17 +88,20 @@ func readCertificatesWith(path string, readFile func(string) ([]byte, error)) (c
 	return certs, nil
 }
 
+func encodeCertificates(certs []*x509.Certificate) (text []byte) {
+	for _, cert := range certs {
+		text = append(text, EncodeCertificate(cert)...)
+	}
+	return text
+}
+
 // write saves the retired certificates first, so that a crash never loses one.
 func (t *trust) write(dir string, writeFile func(string, []byte, fs.FileMode) error) error {
 	writeAll := func(file string, certs []*x509.Certificate) error {
-		var text []byte
-		for _, cert := range certs {
-			text = append(text, encodePEM(certBlock, cert.Raw)...)
-		}
-		if text == nil {
+		if len(certs) == 0 {
 			return nil
 		}
-		return writeFile(filepath.Join(dir, file), text, 0o644)
+		return writeFile(filepath.Join(dir, file), encodeCertificates(certs), 0o644)
 	}
 	if err := writeAll(ChainFile, t.issuers); err != nil {
 		return err

@@ -166,6 +166,8 @@ type Kit struct {
 	Spare       string
 	Credentials *identity.Credentials
 	Federation  Federation
+	// HasTrustByHand is set while the owner installs authorities that it has checked by other means.
+	HasTrustByHand bool
 }
 
 // Open reads the kit in dir, whoever holds it.

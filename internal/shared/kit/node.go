@@ -131,7 +131,9 @@ func OpenNodeOfAnyAge(dir string) (*Kit, NodeConfig, error) {
 		return nil, NodeConfig{}, err
 	}
 	if external := &config.Ledger.External; external.CAFile == filepath.Join(dir, identity.NodeCAFile) {
-		external.CAFile = k.Credentials.NodeCAPath()
+		if external.CAFile, err = k.Credentials.NodeCAPath(); err != nil {
+			return nil, NodeConfig{}, err
+		}
 	}
 	if err := refuseSecretKeys(dir, config.DataDir); err != nil {
 		return nil, NodeConfig{}, err
