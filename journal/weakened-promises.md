@@ -49,7 +49,7 @@ Most changed rows only cite another page. These five say something else.
 | promise | what changed | verdict |
 | --- | --- | --- |
 | §X15 | One operator can revert the model, unless the federation needs two | The consortium asked for `round revert`, and that two operators be "the default for a new federation with two operators or more, and an existing one can order it". So a federation with one operator, one that has opted out, and an old one that has not given that order revert with one. Making the old ones need two at once was weighed: nodes have no list of operators, so those with only one could not undo a bad round. The row now names the whole exception, and the changelog tells old federations to give the order |
-| §N33 | Trials may mark a whole zone as slow, though that is over a third of the nodes | The consortium asked that a slow node cost no more than a dead one, "and that holds for a whole site too". A site is more than a third of five nodes, so both cannot hold. The exception is one zone, and only while three other nodes work, so every shard keeps three disks |
+| §N33 | Trials may mark a whole zone as slow, though that is over a third of the nodes | The consortium asked that a slow node cost no more than a dead one, "and that holds for a whole site too". A site can be two nodes of five, so both cannot hold: with one of the two unmarked, [a round took 311 s](stand-ins.md). The exception is one zone, and only while three other nodes work, so every shard keeps three disks |
 | §F3, on four nodes | The ledger stops if two fail at once | The consortium asked that "all of four nodes vote". With three voters, two lost disks could take a receipt. The rounds waited for those two before as well ([four voters](four-voters.md)) |
 | §K4 and §A12 | After an expulsion, the new key waits for the open round's quorum | Asked for: "an expulsion lets the open rounds publish unless the operator says otherwise". It keeps receipts that were given up, and `--abandon-open-rounds` is the old behaviour |
 | §N76 | A new frozen model under PEFT is refused, where it was only logged | Asked for: banks "refuse a difference by name before they send". The changelog has the step for a program that relied on the log |
