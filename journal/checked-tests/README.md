@@ -103,3 +103,4 @@ A test that was wrong may be replaced only by one as strict, and somebody else m
 - [Changed tests: the fault workloads](fault-workloads.md)
 - [Changed tests: spare copies and drained witnesses](spare-copies.md)
 - [Changed tests: how often shards move](moves-of-shards.md)
+- [Changed tests: the window](window.md)

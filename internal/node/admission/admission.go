@@ -3,6 +3,7 @@
 //
 //   - The door (door.go) holds new uploads back while the node's gauges (gauge.go) show that it is busy
 //     with earlier ones. Admit (admit.go) waits there, and gives each a signed ticket (ticket.go).
+//     While the processor is busy, it also bounds the uploads that have yet to get their entries (window.go).
 //     Pieces that only wait for one slow node do not count (laggards.go). It also stays shut while the
 //     bytes that arrive (inflow.go) show that the link from the banks is full (ingress.go).
 //   - Probes (probe.go) measure the links of the banks that wait there, so that a
@@ -34,8 +35,6 @@ type Config struct {
 	Supplies *Supplies
 	Signer   Signer
 	Log      *slog.Logger
-	// SumsAreLate, if set, reports whether entries have waited too long for their third copy.
-	SumsAreLate func() bool
 	// AskInflow, if set, calls Inflow on another node.
 	AskInflow func(context.Context, round.Node) (*api.Inflow, error)
 }
@@ -102,10 +101,10 @@ type upload struct {
 
 // Supplies are the memory, the scratch space and the turns that a machine has for all its models.
 type Supplies struct {
-	// These may be replaced before the first use. By default the processor is never short or full, and the
+	// These may be replaced before the first use. By default the processor is never short, busy or full, and the
 	// round trip to the farthest other node is 0.
-	ProcessorIsShort, ProcessorIsFull func() bool
-	RoundTrip                         func() time.Duration
+	ProcessorIsShort, ProcessorIsBusy, ProcessorIsFull func() bool
+	RoundTrip                                          func() time.Duration
 
 	bufferBytes int
 	turns       sync.Map // a *turnSupply for each other node, by its name
@@ -121,6 +120,7 @@ func NewSupplies(bufferBytes int) *Supplies {
 	return &Supplies{
 		bufferBytes:      bufferBytes,
 		ProcessorIsShort: func() bool { return false },
+		ProcessorIsBusy:  func() bool { return false },
 		ProcessorIsFull:  func() bool { return false },
 		RoundTrip:        func() time.Duration { return 0 },
 		probes:           supply{size: probesAtOnce},
@@ -140,7 +140,7 @@ func New(c Config) *Controller {
 	a := &Controller{Config: c, accounts: map[Caller]*account{}, turns: map[round.NodeName]*queue{}}
 	a.laggards.paces = map[round.NodeName]pace{}
 	a.inflow.senders, a.inflow.arriving = map[round.Bank]sender{}, map[time.Time]int{}
-	a.door.measure, a.door.places = a.measure, firstPlaces
+	a.door.measure, a.door.places, a.door.lines = a.measure, firstPlaces, lines{}
 	a.probes = s.probes.addQueue()
 	for use := range a.pools {
 		a.pools[use] = s.pools[use].addQueue()

@@ -31,6 +31,8 @@ type Visit struct {
 	GivesWay bool
 	// Round describes the round as the node knows it now.
 	Round func() Round
+	// Progress, if set, follows the upload once the bank has been let in.
+	Progress Progress
 	// Pulse is told how the bank stands while it waits. An error sends the bank away.
 	Pulse func(api.Pulse) error
 	// Work is what the bank has called for, such as a read of the ledger. It runs once the bank is let in.
@@ -89,7 +91,7 @@ func (a *Controller) wait(ctx context.Context, v Visit, r Round, ticket Ticket) 
 	if ticket.Admitted { // It has given way, and goes before those that have sent nothing.
 		place = ticket.Place - 2*r.Deadline.Milliseconds()
 	}
-	visitor := a.door.join(v.Bank, r.Number, place, len(r.Doors))
+	visitor := a.door.join(v.Bank, r, place, v.Progress)
 	if visitor == nil {
 		return errBusy()
 	}
@@ -177,25 +179,35 @@ func (a *Controller) IsBusy() bool { return a.door.hasLastingLine() }
 
 // Room is how many more banks are worth a handshake just now. If the processor is short, those
 // are the ones that keep the line from running dry. Otherwise every bank should hear how it stands.
+// A bank that is left without one has no ticket, and may lose its turn. So the line is longer where
+// its handshakes are nothing beside the uploads.
 func (a *Controller) Room() int {
-	const shortLine, perProcessor = 8, 64
+	const shortLine, perProcessor, bytesForEach = 8, 64, 512 << 10
+	most := perProcessor * runtime.GOMAXPROCS(0)
 	if !a.Supplies.ProcessorIsShort() {
-		return perProcessor * runtime.GOMAXPROCS(0)
+		return most
 	}
 	waiting, places := a.door.count()
-	return shortLine + 2*places - waiting
+	return min(shortLine+2*places+int(a.door.uploadBytes.Load()/bytesForEach)-waiting, most)
+}
+
+// HearOfLine is told the queue of another node, which may be nil.
+func (a *Controller) HearOfLine(at round.NodeName, queue *api.Queue) {
+	a.door.mu.Lock()
+	defer a.door.mu.Unlock()
+	a.door.lines.note(at, cmp.Or(queue, &api.Queue{}).Waiting)
 }
 
 // NoteCopy is for a copy of a bank's pieces that has arrived from another node. Call stored when it is on the disk.
-func (a *Controller) NoteCopy(bank round.Bank, r Round, pieceBytes int) (stored func(succeeded bool)) {
+func (a *Controller) NoteCopy(bank round.Bank, r Round, sizes ...int) (stored func(succeeded bool)) {
 	end := a.copies.begin()
 	return func(succeeded bool) {
 		end(succeeded)
-		a.noteStored(bank, r, pieceBytes)
+		a.noteStored(bank, r, sizes)
 	}
 }
 
-func (a *Controller) noteStored(bank round.Bank, r Round, pieceBytes int) {
+func (a *Controller) noteStored(bank round.Bank, r Round, sizes []int) {
 	a.mu.Lock()
 	u := a.upload(bank, r.Number)
 	isFirst := !u.hasBegun && r.IsOpen
@@ -204,7 +216,7 @@ func (a *Controller) noteStored(bank round.Bank, r Round, pieceBytes int) {
 	if isFirst {
 		a.door.noteBegun()
 	}
-	a.door.noteStored(bank, pieceBytes, r.UploadBytes)
+	a.door.noteStored(bank, r.UploadBytes, sizes)
 }
 
 func (a *Controller) measure() load {
@@ -218,13 +230,10 @@ func (a *Controller) measure() load {
 		held := float64(a.bufferedBytes.Load()) / float64(s.bufferBytes/2)
 		l.strain, l.hasSlack = max(l.strain, held), l.hasSlack && held < 0.5
 	}
-	l.link = a.inflow.limit()
+	l.link, l.isBusy = a.inflow.limit(), a.Supplies.ProcessorIsBusy()
 	// Otherwise fewer reads would be no quicker, since all those that wait share one.
 	if a.Supplies.ProcessorIsShort() {
 		l.strain, l.hasSlack = max(l.strain, reads.strain()), l.hasSlack && reads.hasSlack()
-		// New uploads would take the processor from the writes that save the earlier ones.
-		l.mustSave = a.SumsAreLate != nil && a.SumsAreLate()
-		l.hasSlack = l.hasSlack && !l.mustSave
 	} else {
 		l.isIdle = reads.age == 0 && a.isIdle()
 	}

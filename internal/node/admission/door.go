@@ -2,8 +2,10 @@ package admission
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -47,14 +49,16 @@ type load struct {
 	startTime time.Duration
 	// isIdle says that no upload has caused it any work of late.
 	isIdle bool
-	// mustSave says that entries wait for want of processor time. The door then does not even keep pace.
-	mustSave bool
-	link     *linkLimit
+	// isBusy says that the processor is what holds uploads up, so that the window applies.
+	isBusy bool
+	link   *linkLimit
 }
 
 // door lets uploads begin, the lowest place first.
 type door struct {
 	measure func() load
+	// uploadBytes is that of the last visitor's round.
+	uploadBytes atomic.Int64
 
 	mu                  sync.Mutex
 	line                []*visitor
@@ -62,20 +66,23 @@ type door struct {
 	places              float64
 	shrunkAt, lineSince time.Time
 	openedAt            time.Time // for the last bank
-	isPolled            bool
+	isPolled, hasLine   bool
 	// interval is the usual time between two banks that had to wait, and passedAt is that of the last.
 	interval time.Duration
 	passedAt time.Time
 	// doors is how many the group has, and behind is how many uploads this one has let in fewer than its part.
 	doors  int
 	behind float64
+	window window
+	lines  lines
 }
 
 // visitor is a bank in the line.
 type visitor struct {
-	bank  round.Bank
-	round round.Number
-	place Place
+	bank     round.Bank
+	round    round.Number
+	place    Place
+	progress Progress
 	// answered is closed when the bank leaves the line: and may go on, unless a later call of its own took over.
 	answered chan struct{}
 	isIn     bool
@@ -89,11 +96,15 @@ type start struct {
 }
 
 // join puts a bank in the line, and lets it in at once if there is room. It returns nil if the line is full.
-func (d *door) join(bank round.Bank, n round.Number, place Place, doors int) *visitor {
+func (d *door) join(bank round.Bank, r Round, place Place, progress Progress) *visitor {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.doors = doors
-	v := &visitor{bank: bank, round: n, place: place, answered: make(chan struct{})}
+	d.doors = len(r.Doors)
+	d.uploadBytes.Store(int64(r.UploadBytes))
+	v := &visitor{bank: bank, round: r.Number, place: place, answered: make(chan struct{})}
+	if !r.IsSmall { // A small round's rush is through before a window could be measured.
+		v.progress = progress
+	}
 	// However many calls a bank makes, it stands in the line once and holds one place.
 	if d.placeOf(bank) >= 0 {
 		v.pass()
@@ -163,6 +174,7 @@ func (v *visitor) pass() {
 func (d *door) giveUp(bank round.Bank) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	d.window.drop(bank)
 	if i := d.placeOf(bank); i >= 0 {
 		d.starting = slices.Delete(d.starting, i, i+1)
 		d.letIn()
@@ -186,9 +198,12 @@ func (d *door) noteLetIn() {
 }
 
 // noteStored takes back the place of a bank once its load has shown.
-func (d *door) noteStored(bank round.Bank, pieceBytes, uploadBytes int) {
+func (d *door) noteStored(bank round.Bank, uploadBytes int, sizes []int) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	pieceBytes := sizes[0]
+	expected := max(uploadBytes*round.ActiveReplicas/round.Replicas, 1) // The rest may come as a sum.
+	d.window.noteStored(bank, float64(len(sizes)*pieceBytes)/float64(expected))
 	i := d.placeOf(bank)
 	if i < 0 {
 		return
@@ -212,7 +227,7 @@ const intervalsRemembered = 16
 
 // letIn must be called with d.mu held.
 func (d *door) letIn() {
-	l, before := d.measure(), len(d.starting)
+	l, before, hadLine := d.measure(), len(d.starting), d.hasLine
 	keep := showWithin + l.startTime
 	if l.link != nil {
 		keep = max(keep, slowShowWithin)
@@ -230,23 +245,34 @@ func (d *door) letIn() {
 	if l.link != nil && places > l.link.places {
 		places, d.places = l.link.places, max(float64(l.link.places), leastPlaces)
 	}
+	d.window.review(showWithin + l.startTime)
+	window := math.MaxInt
+	if l.isBusy {
+		window = d.window.size(d.doors, d.lines.weightOf(len(d.line)))
+		d.places = min(d.places, float64(window)) // or all would rush in at the first calm moment
+		d.window.wasFull = len(d.line) > 0 && len(d.window.underWay) >= window
+	} else {
+		d.window.noteLeisure()
+	}
 	// A full link limits all the doors alike.
-	for len(d.line) > 0 && !l.mustSave && (l.strain <= 1 && len(d.starting) < places || l.link == nil && d.behind >= 1) {
+	for len(d.line) > 0 && len(d.window.underWay) < window &&
+		(l.strain <= 1 && len(d.starting) < places || l.link == nil && d.behind >= 1) {
 		v := d.line[0]
 		d.behind = max(d.behind-1, -mostAhead)
 		d.line, d.starting = slices.Delete(d.line, 0, 1), append(d.starting, start{bank: v.bank, since: time.Now()})
-		if d.isPolled {
+		if hadLine {
 			took := time.Since(d.passedAt)
 			usual := cmp.Or(d.interval, took)
 			d.interval, d.passedAt = usual+(took-usual)/intervalsRemembered, time.Now()
 		}
 		d.openedAt = time.Now()
+		d.window.begin(v)
 		v.pass()
 	}
 	if l.strain <= 1 && l.link != nil && l.link.places == 0 {
 		d.letScoutIn(l.link)
 	}
-	if len(d.line) > 0 && !d.isPolled {
+	if d.hasLine = len(d.line) > 0; !d.isPolled && len(d.line)+len(d.window.underWay) > 0 {
 		d.isPolled = true
 		time.AfterFunc(doorPoll, d.poll)
 	}
@@ -265,11 +291,8 @@ func (d *door) letScoutIn(link *linkLimit) {
 func (d *door) poll() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	d.isPolled = false
 	d.letIn()
-	d.isPolled = len(d.line) > 0
-	if d.isPolled {
-		time.AfterFunc(doorPoll, d.poll)
-	}
 }
 
 // hasLastingLine is false for a rush that is soon through.

@@ -337,25 +337,3 @@ func TestABusyDoorKeepsPaceWithTheOthersAndNoMore(t *testing.T) {
 		}
 	})
 }
-
-func TestAStarvedNodeSavesLateEntriesBeforeItLetsMoreBanksIn(t *testing.T) {
-	for _, isShort := range []bool{true, false} {
-		synctest.Test(t, func(t *testing.T) {
-			a, savedAt := newNode(), time.Now().Add(3*time.Second)
-			a.Supplies.ProcessorIsShort = func() bool { return isShort }
-			a.SumsAreLate = func() bool { return time.Now().Before(savedAt) }
-			var in atomic.Bool
-			go func() { in.Store(awaitTicket(t.Context(), a, visit("alder", modelRound, "")).Admitted) }()
-			synctest.Wait()
-			a.door.mu.Lock()
-			a.door.behind = 1 // The other doors have let banks in meanwhile.
-			a.door.mu.Unlock()
-			if time.Sleep(time.Until(savedAt) - doorPoll); in.Load() == isShort {
-				t.Errorf("the processor is short: %t; the bank is in while the sums are late: %t", isShort, in.Load())
-			}
-			if time.Sleep(3 * doorPoll); !in.Load() {
-				t.Error("the bank still waits after the entries have been saved")
-			}
-		})
-	}
-}

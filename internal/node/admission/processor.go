@@ -15,6 +15,8 @@ const (
 	shortFor = 2 * time.Second
 	// The processor is full once so many looks in a row, at least lookEvery apart, have found goroutines waiting.
 	fullLooks, lookEvery = 3, 20 * time.Millisecond
+	// It is busy for busyFor once more than half of about busyLooks have.
+	busyLooks, busyFor = 8, time.Second
 )
 
 // Processor tells how long this process's goroutines have lately waited to run. That grows whether
@@ -26,8 +28,9 @@ type Processor struct {
 	waits   uint64
 	seconds float64
 
-	lookedAt time.Time
-	queues   int // how many looks in a row have found one
+	lookedAt, busyAt time.Time
+	queues           int     // how many looks in a row have found one
+	queued           float64 // the part of the latest looks that have
 }
 
 // IsFull reports whether goroutines have been waiting all the time of late. A host that stalls the machine now and then
@@ -35,15 +38,40 @@ type Processor struct {
 func (p *Processor) IsFull() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if since := time.Since(p.lookedAt); since >= lookEvery {
-		sample := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
-		metrics.Read(sample)
-		p.lookedAt, p.queues = time.Now(), p.queues+1
-		if since > processorEvery || sample[0].Value.Uint64() == 0 {
-			p.queues = 0
-		}
-	}
+	p.look()
 	return p.queues >= fullLooks
+}
+
+// IsBusy reports whether goroutines have waited for most of the time, and long. It may still have idle moments.
+func (p *Processor) IsBusy() bool {
+	isShort := p.IsShort()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.look()
+	return isShort && time.Since(p.busyAt) < busyFor
+}
+
+func (p *Processor) look() {
+	since := time.Since(p.lookedAt)
+	if since < lookEvery {
+		return
+	}
+	sample := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
+	metrics.Read(sample)
+	isQueued := sample[0].Value.Uint64() > 0
+	p.lookedAt, p.queues = time.Now(), p.queues+1
+	if since > processorEvery || !isQueued {
+		p.queues = 0
+	}
+	if since > shortFor {
+		p.queued = 0
+	}
+	if p.queued -= p.queued / busyLooks; isQueued {
+		p.queued += 1.0 / busyLooks
+	}
+	if p.queued > 0.5 {
+		p.busyAt = p.lookedAt
+	}
 }
 
 // IsShort reports whether they have waited long.

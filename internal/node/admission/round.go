@@ -16,8 +16,8 @@ type Round struct {
 	UpdateBytes int64
 	// UploadBytes and DownloadBytes are how much of one update, and of the
 	// aggregate, this node is a replica for.
-	UploadBytes, DownloadBytes int
-	IsOpen, LacksQuorum        bool
+	UploadBytes, DownloadBytes   int
+	IsOpen, LacksQuorum, IsSmall bool
 	// The rest is about one bank. IsReplica says that some of its pieces are meant for this node,
 	// and MayUpload that the round is open and has no receipt of it.
 	IsReplica, MayUpload bool
@@ -33,6 +33,7 @@ func RoundIn(s *rules.State, n round.Number, self round.NodeName) Round {
 	}
 	load := Round{Number: n, Deadline: r.Deadline, UpdateBytes: r.Params.WholeUpdateBytes()}
 	load.IsOpen, load.LacksQuorum = r.Phase == round.Open, s.ReceiptCount(r) < r.Quorum
+	load.IsSmall = r.IsSmall()
 	load.UploadBytes, load.DownloadBytes = r.BytesAt(self)
 	return load
 }
@@ -49,6 +50,17 @@ func UploadIn(s *rules.State, n round.Number, self round.NodeName, bank round.Ba
 		}
 	}
 	return load
+}
+
+// ProgressIn is a [Progress] for one bank.
+func ProgressIn(s *rules.State, n round.Number, bank round.Bank) (entries int, isUnderWay bool) {
+	r := s.Rounds[n]
+	if r == nil || len(r.Groups) == 0 {
+		return 0, false
+	}
+	receipts, _ := s.ReceiptsOf(s.GroupOf(r, bank))
+	own, _ := s.ReceiptOf(n, bank)
+	return len(receipts), own == nil && r.Phase == round.Open
 }
 
 // ReplicasOf names the nodes for which a bank's pieces are meant, without those that only stand by.

@@ -105,6 +105,36 @@ func TestCheckpointsComeSoonerInAShortRoundAndLaterWhileTheLastIsNotAgreed(t *te
 	})
 }
 
+func TestALateMarkAndTheNextCheckpointAreOneWrite(t *testing.T) {
+	for sumsTake, writes := range map[time.Duration]int64{timing.QuickRetry: 3, time.Second: 2} {
+		withCluster(t, 3, nil, func(x *cluster) {
+			var nodes []*node
+			for _, name := range x.replicasOf(0) {
+				nodes = append(nodes, x.start(name))
+			}
+			nodes[0].RunLoops(nodes[0].markCheckpoints)
+			x.ReceivePending(0)
+			x.ExpectAfter(shareWithin, "the first checkpoint", hasCheckpoint(1))
+			x.ReceivePending(1)
+			pass(sumsTake)
+			for _, n := range nodes {
+				sums := make([]record.PartialSum, x.State().Rounds[1].Shards())
+				for shard := range sums {
+					sums[shard], _ = sumOf(shard, 1)
+				}
+				x.Commit(func(s *rules.State) (*rules.Change, error) {
+					return s.ReportPartials(firstGroup, n.self, sums, n.Signer, time.Now())
+				})
+			}
+			pass(time.Second)
+			if state := x.State(); state.Saved(firstGroup) != 1 || !hasCheckpoint(2)(state) {
+				t.Errorf("after sums that took %s, %d entries are saved, or no checkpoint follows", sumsTake, state.Saved(firstGroup))
+			}
+			nodes[0].ExpectWrites(writes, "two checkpoints and a mark")
+		})
+	}
+}
+
 func TestAnotherNodesCheckpointStartsTheWaitAgain(t *testing.T) {
 	withCluster(t, 3, nil, func(x *cluster) {
 		first := x.start(x.replicasOf(0)[0])

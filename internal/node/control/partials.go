@@ -34,18 +34,37 @@ func (c *Controller) reportPartials(ctx context.Context) {
 			clock.Await(ctx, headChanged, stored, left)
 			continue
 		}
+		areWritten := true
 		for _, report := range reports {
-			c.commitPartialReport(ctx, report)
+			areWritten = c.commitPartialReport(ctx, report) && areWritten
 		}
 		waitingSince = time.Time{}
 		// The view must show these reports before the next look, or they would be made again.
+		if areWritten && c.awaitReports(ctx, reports) {
+			continue
+		}
 		if _, err := c.View.Fresh(ctx); err != nil {
 			clock.Sleep(ctx, timing.Retry)
 		}
 	}
 }
 
-func (c *Controller) commitPartialReport(ctx context.Context, report *record.PartialReport) {
+// awaitReports reports whether the view soon shows some reports. Its watch usually brings them at once, whereas a read
+// of a busy ledger would hold the next report up for as long as a write does.
+func (c *Controller) awaitReports(ctx context.Context, reports []*record.PartialReport) bool {
+	for until := time.Now().Add(timing.SlowRetry); ctx.Err() == nil && time.Now().Before(until); {
+		state, changed := c.View.State()
+		if !slices.ContainsFunc(reports, func(r *record.PartialReport) bool {
+			return state.NewPartialReport(round.GroupID{Round: r.Round, Group: r.Group}, c.self, r.Sums) != nil
+		}) {
+			return true
+		}
+		clock.Await(ctx, changed, nil, time.Until(until))
+	}
+	return false
+}
+
+func (c *Controller) commitPartialReport(ctx context.Context, report *record.PartialReport) (isWritten bool) {
 	change, err := c.View.Attempt(ctx, "report partial sums", func(s *rules.State) (*rules.Change, error) {
 		id := round.GroupID{Round: report.Round, Group: report.Group}
 		if due := s.NewPartialReport(id, c.self, report.Sums); due != nil && due.Final {
@@ -62,6 +81,7 @@ func (c *Controller) commitPartialReport(ctx context.Context, report *record.Par
 	if err != nil {
 		clock.Sleep(ctx, timing.Retry)
 	}
+	return change != nil
 }
 
 // newPartialReports returns what the ledger has yet to hear of this node's newest

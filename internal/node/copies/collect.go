@@ -32,9 +32,7 @@ func (s *Service) Collect(ctx context.Context, n round.Number, q api.CopiesQuest
 	if entry := s.pendingEntry(n, q.Bank); entry != nil && !s.Blobs.IsHuge(state.Rounds[n]) {
 		// The more banks wait, the less often each has the replicas asked.
 		forOthers := time.Duration(len(state.PendingIn(entry.GroupID()))/maxBatch) * answerWithin
-		saving, cancel := context.WithTimeout(ctx, min(answerWithin+forOthers, api.MaxWait))
-		state = s.AwaitSaved(saving, entry)
-		cancel()
+		state = s.awaitSums(ctx, entry, answerWithin+forOthers)
 		// One mark may end hundreds of these waits, whose banks then share the replicas' signatures.
 		if own, _ := state.ReceiptOf(n, q.Bank); own != nil && own.Digest == q.Digest && !state.IsPending(own) {
 			if copies := s.statements(ctx, n, q, timing.SlowRetry); copies != nil {

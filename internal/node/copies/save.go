@@ -3,11 +3,13 @@ package copies
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
@@ -22,6 +24,35 @@ func (s *Service) AwaitSaved(ctx context.Context, committed *record.Receipt) *ru
 		}
 		clock.Await(ctx, changed, nil, timing.Idle)
 	}
+}
+
+// awaitSums is AwaitSaved for some time, and then for as long as the sums of the entry's group keep advancing.
+// To ask the replicas meanwhile would only take their time from those sums. Sums that lack a piece stand still, so its
+// bank hears of that before it could be struck out.
+func (s *Service) awaitSums(ctx context.Context, entry *record.Receipt, least time.Duration) *rules.State {
+	ctx, cancel := context.WithTimeout(ctx, api.MaxWait)
+	defer cancel()
+	before, _ := s.View.State()
+	for id, began := entry.GroupID(), time.Now(); ; {
+		step, cancel := context.WithTimeout(ctx, answerWithin)
+		state := s.AwaitSaved(step, entry)
+		isStuck := time.Since(began) >= least && stepsOf(state, id) == stepsOf(before, id)
+		isOver := step.Err() == nil || ctx.Err() != nil
+		if cancel(); isOver || isStuck {
+			return state
+		}
+		before = state
+	}
+}
+
+// stepsOf changes with each checkpoint of a group, each report of its sums and each mark.
+func stepsOf(state *rules.State, id round.GroupID) int64 {
+	g, _ := state.Group(id)
+	steps := g.CheckpointRevision + g.MarkRevision
+	for _, sums := range g.Sums {
+		steps += int64(len(sums))
+	}
+	return steps
 }
 
 // saveByPieces moves the mark to an entry, if the replicas have by now the pieces that it lacked at its commit.

@@ -75,38 +75,3 @@ func (s *Service) OnTwoDisks() (age time.Duration) {
 	}
 	return age
 }
-
-const (
-	// A sum is late once an entry has waited for one part in lateParts of the deadline, and for leastLate.
-	lateParts, leastLate = 10, 2 * time.Second
-	// After lateFor more, it waits for something else than processor time, such as a lost piece or a spare.
-	lateFor = 8 * time.Second
-	// A group of fewer than manyBanks is soon through, and its sums then have the processor to themselves.
-	manyBanks = 100
-)
-
-// IsLate reports whether pending entries wait for a sum on this disk, which should go before new uploads.
-func (s *Service) IsLate() bool {
-	groups := s.exposure.Load()
-	if groups == nil {
-		return false
-	}
-	state, _ := s.View.State()
-	for id, arrivals := range *groups {
-		r := state.Rounds[id.Round]
-		if r != nil && id.Group < len(r.GroupBanks) &&
-			isLate(arrivals, state.Saved(id), r.GroupBanks[id.Group], r.Deadline) {
-			return true
-		}
-	}
-	return false
-}
-
-func isLate(arrivals []arrival, saved, banks int, deadline time.Duration) bool {
-	oldest := slices.IndexFunc(arrivals, func(a arrival) bool { return a.receipts > saved })
-	if oldest < 0 || banks < manyBanks {
-		return false
-	}
-	late := time.Since(arrivals[oldest].at) - max(deadline/lateParts, leastLate)
-	return late > 0 && late <= lateFor
-}

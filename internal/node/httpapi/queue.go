@@ -21,7 +21,8 @@ func (s *Server) admit(c *call, n round.Number, b api.Begin, work func() error) 
 	wantsPulses := c.URL.Query().Get("pulse") == "1"
 	admitted, err := s.Admission.Admit(c.Context(), admission.Visit{
 		Bank: c.bank(), Token: b.Ticket, GivesWay: b.GivesWay,
-		Round: func() admission.Round { return admission.UploadIn(s.state(), n, s.Admission.Self, c.bank()) },
+		Round:    func() admission.Round { return admission.UploadIn(s.state(), n, s.Admission.Self, c.bank()) },
+		Progress: func() (int, bool) { return admission.ProgressIn(s.state(), n, c.bank()) },
 		Pulse: func(p api.Pulse) error {
 			if s.Admission.Room() <= 0 {
 				s.Node.Control.NoteCrowd()

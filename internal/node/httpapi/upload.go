@@ -122,7 +122,7 @@ func (s *Server) copyPiece(c *call) error {
 	}
 	defer s.Node.Control.HearRun(c.round, announced.headers)()
 	s.Node.Speed.NoteCopy(round.NodeName(c.caller.Name), c.ContentLength, time.Since(began))
-	stored := s.Admission.NoteCopy(announced.headers[0].Bank, s.loadOf(c.round), announced.sizes[0])
+	stored := s.Admission.NoteCopy(announced.headers[0].Bank, s.loadOf(c.round), announced.sizes...)
 	ack, err := s.Node.Ingest.KeepCopy(c.Context(), run)
 	stored(err == nil)
 	return c.sendJSON(api.Acks{Acks: []record.Ack{ack}}, err)

@@ -115,14 +115,21 @@ func (x *Cluster) Receive(banks ...int) {
 }
 
 // ReceiveFrom is Receive for one bank's key.
-func (x *Cluster) ReceiveFrom(key *identity.Credentials) {
+func (x *Cluster) ReceiveFrom(key *identity.Credentials) { x.enter(key, false) }
+
+// ReceivePending gives a bank an entry that waits for a mark.
+func (x *Cluster) ReceivePending(bank int) {
+	x.enter(Kits.Bank(round.Bank(fmt.Sprint("bank-", bank))), true)
+}
+
+func (x *Cluster) enter(key *identity.Credentials, needsMark bool) {
 	x.Commit(func(s *rules.State) (*rules.Change, error) {
 		r, bank := s.Current(), round.Bank(key.Self().Name)
 		claim := record.Claim{Key: r.Key.ID, Weight: 1, Pieces: make([]record.PieceClaim, r.Shards())}
 		err := claim.Sign(key, s.Genesis, r.Number, s.Terms)
 		return &rules.Change{Receipt: &record.Receipt{
 			Round: r.Number, Group: s.GroupOf(r, bank).Group, Pieces: make([]round.Hash, r.Shards()),
-			Entry: record.Entry{Bank: bank, Weight: 1, Digest: claim.Digest()}, Consent: claim.Consent,
+			Entry: record.Entry{Bank: bank, Weight: 1, Digest: claim.Digest()}, Consent: claim.Consent, NeedsMark: needsMark,
 		}}, err
 	})
 }

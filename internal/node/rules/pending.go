@@ -74,6 +74,15 @@ func (s *State) SaveCheckpoint(id round.GroupID) *Change {
 	return nil
 }
 
+// SaveAndCheckpoint is SaveCheckpoint, with the next checkpoint in the same step if an entry would still be pending.
+func (s *State) SaveAndCheckpoint(id round.GroupID) *Change {
+	c, g := s.SaveCheckpoint(id), s.groups[id]
+	if c != nil && slices.ContainsFunc(g.receipts[g.Checkpoint:], func(r *record.Receipt) bool { return r.NeedsMark }) {
+		c.Checkpoint, c.Summary = &id, s.newSummary(s.Rounds[id.Round], id)
+	}
+	return c
+}
+
 // Save moves a group's mark to so many entries, if the reported sums and some nodes' words put them on enough disks.
 // The words were given when the round had so many strikes.
 //

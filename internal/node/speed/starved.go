@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
@@ -21,12 +22,15 @@ const (
 	// A starved node is at least starvedLag late, and starvedFactor times as late as the node that marks it.
 	starvedLag, starvedFactor = 40 * time.Millisecond, 4
 	starvedCores              = 0.3
+	busyMemory                = 5 * time.Second
 )
 
 // Naps measures how promptly this process runs. The zero value has measured nothing.
 type Naps struct {
 	mu   sync.Mutex
 	last []nap
+	// busyAt is when its goroutines last kept waiting for their turns.
+	busyAt atomic.Pointer[time.Time]
 }
 
 type nap struct {
@@ -36,11 +40,14 @@ type nap struct {
 }
 
 // Take takes naps while the node is active, until ctx ends.
-func (n *Naps) Take(ctx context.Context, activity *clock.Activity, processorTime func() time.Duration) {
+func (n *Naps) Take(ctx context.Context, activity *clock.Activity, processorTime func() time.Duration, isBusy func() bool) {
 	for activity.Sleep(ctx, napEvery, timing.Idle) {
 		due := time.Now().Add(napLength)
 		clock.Sleep(ctx, napLength)
 		n.note(nap{time.Now(), time.Since(due), processorTime()})
+		if isBusy() {
+			n.busyAt.Store(new(time.Now()))
+		}
 	}
 }
 
@@ -77,6 +84,10 @@ func (n *Naps) Starvation() time.Duration {
 
 // isFarPrompterThan reports whether another node's starvation is its own trouble, and not that of all machines.
 func (n *Naps) isFarPrompterThan(starvation time.Duration) bool {
-	_, most, _, isKnown := n.read()
+	_, most, cores, isKnown := n.read()
+	// A process that is starved too wakes promptly for a while whenever it has had a rest.
+	if at := n.busyAt.Load(); at != nil && time.Since(*at) < busyMemory && cores < starvedCores {
+		return false
+	}
 	return isKnown && starvation >= max(starvedLag, starvedFactor*most)
 }

@@ -83,6 +83,24 @@ func TestStarvedNodesAreMarkedWithoutATrialOrAReceipt(t *testing.T) {
 	}
 }
 
+func TestANodeThatIsBusyOnLittleProcessorTimeMarksNoOther(t *testing.T) {
+	for cores, isJudge := range map[float64]bool{0.1: false, 1: true} {
+		synctest.Test(t, func(t *testing.T) {
+			var naps Naps
+			var activity clock.Activity
+			began := time.Now()
+			ctx, cancel := context.WithTimeout(t.Context(), 2*napsKept*napEvery)
+			defer cancel()
+			activity.Note()
+			used := func() time.Duration { return time.Duration(cores * float64(time.Since(began))) }
+			naps.Take(ctx, &activity, used, func() bool { return time.Since(began) < time.Second })
+			if got := naps.isFarPrompterThan(time.Second); got != isJudge {
+				t.Errorf("with prompt naps after a busy second on %v cores, it marks others: %t", cores, got)
+			}
+		})
+	}
+}
+
 func TestAnIdleNodeTakesFewNaps(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute+time.Second)
@@ -90,7 +108,7 @@ func TestAnIdleNodeTakesFewNaps(t *testing.T) {
 		var activity clock.Activity
 		activity.Note()
 		naps := 0
-		new(Naps).Take(ctx, &activity, func() time.Duration { naps++; return 0 })
+		new(Naps).Take(ctx, &activity, func() time.Duration { naps++; return 0 }, func() bool { return false })
 		if naps < napsKept || naps > 25 {
 			t.Errorf("it took %d", naps)
 		}
