@@ -46,7 +46,7 @@ type MachineConfig struct {
 	SumBytes int
 	// PushBytes is as in ingest.Config.
 	PushBytes int64
-	// Surplus, if set, lets more pieces wait in memory.
+	// Surplus, if set, lets more pieces, sums and aggregates stay in memory.
 	Surplus *host.Surplus
 	// Meter is as in speed.Config.
 	Meter *host.Meter
@@ -76,6 +76,7 @@ func NewMachine(c MachineConfig) *Machine {
 		c.Damage = durable.NewDamage(c.Log)
 	}
 	m := &Machine{MachineConfig: c, view: view.New(c.Self, c.Ledger, c.Log)}
+	m.results.UseSurplus(c.Surplus)
 	m.sums = fold.NewMemory(cmp.Or(c.SumBytes, fold.UsualMemoryBytes))
 	m.speed = speed.New(speed.Config{Self: c.Self.Name, View: m.view, Peers: c.Peers, Meter: c.Meter, Log: c.Log})
 	return m

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/sealedsum/sealedsum/internal/node/host"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -28,12 +29,18 @@ type Memory struct {
 	buffers Buffers
 }
 
+// UseSurplus lets aggregates that would not fit stay in a machine's spare memory. Call it before any other use.
+func (m *Memory) UseSurplus(s *host.Surplus) { m.aggregates.surplus = s }
+
 // cache keeps some files' contents. To make room, the model that holds most gives up what it has not used for longest.
 type cache struct {
 	mu     sync.Mutex
 	models []*cachedModel
 	bytes  int
 	uses   uint64
+	// lent is by how many bytes surplus has raised the limit.
+	surplus *host.Surplus
+	lent    int
 }
 
 type cachedModel struct {
@@ -77,7 +84,7 @@ func (c *cache) put(owner *Store, f File, data []byte, limit int) {
 	c.remove(m, f)
 	c.uses++
 	m.files[f], m.bytes, c.bytes = cachedFile{data, c.uses}, m.bytes+len(data), c.bytes+len(data)
-	for c.bytes > limit {
+	for c.bytes > limit+c.lent {
 		largest := slices.MaxFunc(c.models, func(a, b *cachedModel) int { return a.bytes - b.bytes })
 		oldest, lastUse := f, c.uses
 		for other, kept := range largest.files {
@@ -98,11 +105,15 @@ func (c *cache) remove(m *cachedModel, f File) {
 func (c *cache) forget(owner *Store, match func(File) bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	m := c.of(owner)
+	m, before := c.of(owner), c.bytes
 	for f := range maps.Keys(m.files) {
 		if match(f) {
 			c.remove(m, f)
 		}
+	}
+	if freed := min(before-c.bytes, c.lent); freed > 0 {
+		c.surplus.Return(freed)
+		c.lent -= freed
 	}
 }
 
@@ -117,7 +128,10 @@ func (c *cache) hasRoom(owner *Store, needs, limit int) bool {
 			total += min(max(m.needs, m.bytes), needs) // A model that holds more would give way first.
 		}
 	}
-	return total <= limit
+	if lacking := total - limit - c.lent; lacking > 0 && c.surplus.Borrow(lacking) {
+		c.lent += lacking
+	}
+	return total <= limit+c.lent
 }
 
 // SharesOneCopy is FitsInMemory for a cache in which the other models need room too.
