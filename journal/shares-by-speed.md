@@ -85,9 +85,10 @@ Each row is one round of 32 banks, with `cores = [0.35, 0.7]`, on four cores of 
 
 The early move was dropped. Under a quota, a node that is not yet saturated looks as quick as any other, and one run gave the largest share to a slow node.
 
-Two things on separate machines had pointed the wrong way.
+Three things on separate machines had pointed the wrong way.
 
 - **A spare was the node with the least work,** which is the slowest one once shares follow speed. In the round of a billion parameters, one that lost a quarter of its time to its host so got nearly twice the bytes of the others. The work is now divided by the speed.
 - **Only stored bytes counted as work.** Banks pass over a busy replica, which then only receives and seems quicker. A fit of those machines' samples gives 5.0 core-seconds for a GB that comes in, 3.6 for one that goes out, and 1.0 for one that is read back. So a piece that is sent on now counts half as much again.
+- **A standby's sums were counted twice.** A slow node becomes the standby of many shards. Its measure left that work out, and the dealer then added it. In a rush on six machines, the slowest ended half idle beside five that were full. Its speed is now scaled by its shards' roles.
 
 The wait between moves used to grow from 10 s to 40 s and 160 s, and a record that moved nothing counted too. It now stays at 30 s.

@@ -42,6 +42,26 @@ func Balance(nodes []round.Node, r *round.Round) (_ [][]round.ReplicaSet, isBett
 	return r.Groups, false
 }
 
+// WorkForPieces is how many times as much work a node has in a round, which may be nil, as the pieces that it stores
+// show. The rest is the sums that it copies as a standby, which are much of a slow node's work.
+func WorkForPieces(r *round.Round, name round.NodeName) float64 {
+	if r == nil || sizeOf(r) == huge {
+		return 1
+	}
+	var active, standby float64
+	for _, replicas := range slices.Concat(r.Groups...) {
+		if replicas.Standby() == name {
+			standby++
+		} else if replicas.Has(name) {
+			active++
+		}
+	}
+	if active == 0 {
+		return 1
+	}
+	return 1 + standbyWork*standby/active
+}
+
 func hasSpeeds(nodes []round.Node) bool {
 	return slices.ContainsFunc(nodes, func(n round.Node) bool { return n.Speed != 0 })
 }

@@ -67,6 +67,28 @@ func TestUnequalNodesDoNineTenthsOfWhatEqualOnesWould(t *testing.T) {
 	}
 }
 
+// A node's load shows only its pieces. One that stands by for many shards would seem slower after each move.
+func TestMeasuringASlowNodeAgainDoesNotLeaveItIdle(t *testing.T) {
+	s, speeds := withOpenRound("aaaaaa", 300), []float64{0.4, 1, 1, 1, 1, 1}
+	for range 5 {
+		pieces, work := map[round.NodeName]float64{}, map[round.NodeName]float64{}
+		for _, replicas := range s.Current().Groups[0] {
+			pieces[replicas[0]]++
+			pieces[replicas[1]]++
+			work[replicas[2]] += 0.15
+		}
+		var measured []float64
+		for i, n := range s.Nodes {
+			busy := (pieces[n.Name] + work[n.Name]) / speeds[i]
+			measured = append(measured, pieces[n.Name]/busy*place.WorkForPieces(s.Current(), n.Name))
+		}
+		noteSpeeds(s, measured...)
+	}
+	if got := s.Nodes[0].RelativeSpeed() / s.Nodes[1].RelativeSpeed(); math.Abs(got-speeds[0]) > 0.02 {
+		t.Errorf("the slow node counts as %.2f of another", got)
+	}
+}
+
 func TestAMoveKeepsThePiecesAndTheZonesOfEveryShard(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for i := range 200 {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/node/host"
 	"github.com/sealedsum/sealedsum/internal/node/peers"
+	"github.com/sealedsum/sealedsum/internal/node/place"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
@@ -121,7 +122,8 @@ func (j *Judge) survey(ctx context.Context, state *rules.State) bool {
 	for i, health := range peers.Survey(ctx, working, timing.ProbeTimeout, j.Peers.Health) {
 		hasRoom = hasRoom || health != nil && isUneven(own, health.Load)
 		if health != nil && health.Load != nil {
-			speeds[working[i].Name], loads[working[i].Name] = health.Load.Speed(), *health.Load
+			name := working[i].Name
+			speeds[name], loads[name] = health.Load.Speed()*place.WorkForPieces(state.Current(), name), *health.Load
 		}
 	}
 	// The slowest nodes are the last to know their loads, and it is they that need a smaller share.
