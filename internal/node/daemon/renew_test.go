@@ -160,6 +160,26 @@ func TestANodeTakesARenewalAgainIfItsCopyHasRotted(t *testing.T) {
 	})
 }
 
+func TestALapsedNodeTakesItsRenewalOnlyWithTheAuthoritiesThatItNames(t *testing.T) {
+	withRenewing(t, func(x *renewing) {
+		authority, out := must.Get(dealer.Open(dealer.AuthorityDir(x.dir))), x.TempDir()
+		must.Get(authority.ChangeAuthorities(out, (*identity.Authority).Rotate))
+		bundle := must.Get(mail.ParseBundle(must.Get(os.ReadFile(dealer.TrustLetters(out)))))
+		answer := renewal{Signed: x.ownLetter(bundle)}
+		if takeRenewal(x.kit, answer) == nil {
+			x.Fatal("the node has the letter's edition, and so will never get its authorities")
+		}
+		// The node that answers has taken its own letter, and has yet to restart.
+		other := must.Get(kit.Open(dealer.NodeDir(x.dir, "b")))
+		must.Do(identity.InstallTrust(other.Dir, out))
+		answer.Trust = other.Credentials.TrustNews()
+		must.Do(takeRenewal(x.kit, answer))
+		if must.Get(identity.ReadTrust(x.kit.Dir)).Fingerprint() != authority.Fingerprint() {
+			x.Error("the node lacks the new authorities")
+		}
+	})
+}
+
 // The node was cut off when the renewal was published, and until its certificate had expired. It never restarts.
 func TestARunningNodeWhoseCertificateHasExpiredAsksForItsRenewal(t *testing.T) {
 	t.Parallel()
