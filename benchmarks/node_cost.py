@@ -11,6 +11,7 @@ import contextlib
 import json
 import os
 import re
+import resource
 import subprocess
 import sys
 import tempfile
@@ -42,9 +43,12 @@ def play(programs: Path, workload: Path, port: int, cores: list[int]) -> None:
             node = cleanup.enter_context(subprocess.Popen([*daemon, "run", *kit], stderr=subprocess.DEVNULL))
             cleanup.callback(node.kill)
             pids.append(node.pid)
+        before = resource.getrusage(resource.RUSAGE_CHILDREN)
         played = subprocess.run(
             [*bench, str(workload), "--kits", str(kits), "--json"], capture_output=True, text=True
         )
+        after = resource.getrusage(resource.RUSAGE_CHILDREN)
+        banks_seconds = after.ru_utime + after.ru_stime - before.ru_utime - before.ru_stime
         if played.returncode:
             sys.exit(f"{workload} failed:\n{played.stderr[-3000:]}")
         read, written = (
@@ -60,6 +64,8 @@ def play(programs: Path, workload: Path, port: int, cores: list[int]) -> None:
         f"{workload.stem}: {seconds / gigabytes:.2f} core-s/GB, {1000 * seconds / banks:.1f} ms a bank;"
         f" a GB wrote {written / gigabytes:.2f} and read {read / gigabytes:.2f}; {resident:.0f} MB resident"
     )
+    sent = sum(r["bytes_up_per_bank"] / r["update_bytes"] for r in rounds) / len(rounds)
+    print(f"  the banks: {banks_seconds / gigabytes:.2f} core-s/GB with their encryption; they sent {sent:.2f}")
     for r in rounds:
         wait = r["receipt_wait_s"]
         print(

@@ -7,10 +7,10 @@ import (
 
 // ConnectThrough gives a Bank that has just been opened another network.
 func ConnectThrough(b *Bank, network api.Wrap) *Bank {
-	patience := b.cluster.Patience
+	patience, sendOnce := b.cluster.Patience, b.cluster.SendOnce
 	b.cluster = remote.New(b.kit, network)
 	b.cluster.ProofsOf = b.proofsOf
 	b.cluster.AfterOutage = b.showProof
-	b.cluster.Patience = patience
+	b.cluster.Patience, b.cluster.SendOnce = patience, sendOnce
 	return b
 }

@@ -61,6 +61,8 @@ type world struct {
 	restoredAt func() (round.Number, error)
 	// pushBytes is for them too. With -1 they leave every third copy to a sum, as busy nodes do.
 	pushBytes int64
+	// load is what their meters say.
+	load *api.Load
 
 	*testing.T
 	dir      string
@@ -243,13 +245,15 @@ func (w *world) start(name string) {
 		Self: round.NodeName(name), Disk: n.Blobs.WatchedDisk(), Verifier: k.Credentials, Rounds: n.Download, Log: discard,
 		Dial: func(to round.Node) (*api.Conn, error) { return peers.to(to), nil }, Federation: &k.Federation,
 	}
+	supplies, load := admission.NewSupplies(256e6), w.load
+	supplies.Load = func() *api.Load { return load }
 	n.api = httpapi.New(httpapi.Config{
 		Keeper: n.keeper,
 		Node:   n.Node, Credentials: k.Credentials, Health: n.Status.Health, Metrics: metrics.New(), Log: discard,
 		Postbox: postbox.New(view, k.Credentials, k.Federation.Genesis),
 		Watcher: &overview.Watcher{Config: overview.Config{Node: n.Node, Health: n.Status.Health}},
 		Admission: admission.New(admission.Config{
-			Self: round.NodeName(name), Supplies: admission.NewSupplies(256e6),
+			Self: round.NodeName(name), Supplies: supplies,
 			Signer: httpapi.TicketSigner{Credentials: k.Credentials}, Log: discard,
 		}),
 	})

@@ -30,11 +30,15 @@ type link struct {
 	user atomic.Pointer[Bank]
 }
 
+// sendOnceVariable reaches the command and every Python integration alike.
+const sendOnceVariable = "SEALEDSUM_SEND_ONCE"
+
 // linkOptions are those of a Bank's options that its link depends on.
 type linkOptions struct {
 	kitDir, stateDir, model string
 	patience                time.Duration
 	uplinkMBS               float64
+	sendOnce                bool
 }
 
 func openLink(ctx context.Context, o linkOptions) (*link, error) {
@@ -45,7 +49,7 @@ func openLink(ctx context.Context, o linkOptions) (*link, error) {
 			return nil, err
 		}
 		l := &link{kit: k, first: remote.New(k, nil)}
-		l.first.Patience, l.first.UplinkMBS = o.patience, o.uplinkMBS
+		l.first.Patience, l.first.UplinkMBS, l.first.SendOnce = o.patience, o.uplinkMBS, o.sendOnce
 		l.first.UseMemory(remote.StateFile(o.stateDir))
 		l.serve(l.first)
 		recallSessions(k, o.stateDir)

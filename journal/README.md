@@ -161,6 +161,7 @@ Entries are not updated when later work changes a figure or [a word](places.md#o
 | [account-of-a-byte](account-of-a-byte.md) | where the processor time of a byte goes; fewer uploads at once, and runs for slow banks and downloads |
 | [cost-of-memory](cost-of-memory.md) | a cache that follows the machine's memory, what fresh pages cost, and a door that keeps pace |
 | [larger-shards](larger-shards.md) | 18 pieces in place of 36, and why a byte still costs more than half of what it did |
+| [sending-twice](sending-twice.md) | busy nodes have the banks send the second copy, and what that saves and costs |
 | [half-a-byte](half-a-byte.md) | a byte against its aim, a door that sees a full processor, and why only fewer bytes would do more |
 | [three-prototypes](three-prototypes.md) | our own cipher, added pairs and lazy writing: their gains, and why none is shipped |
 | [durable-sums](durable-sums.md) | a receipt for a durable sum in place of durable pieces, which is faster and was not shipped |

@@ -85,7 +85,7 @@ func (tr transport) send(req *http.Request) (*http.Response, history.Outcome, er
 		t.HoldBack.wait(req.Context(), t.Name, t.nodeAt(req.URL.Host))
 	}
 	resp, err := tr.next.RoundTrip(wrapBody(req, func(body io.ReadCloser) io.ReadCloser {
-		return &linkReader{body, req.Context(), &t.up, func(n int) { t.countUp(n, isPiece(req)) }}
+		return &linkReader{body, req.Context(), &t.up, func(n int) { t.countUp(n, req) }}
 	}))
 	if isPiece(req) && isRun(req) {
 		t.runs.Add(1)
@@ -143,11 +143,16 @@ func (t *Turn) nodeAt(host string) string {
 	return host
 }
 
-func (t *Turn) countUp(n int, isPiece bool) {
+// countUp counts every byte against the bank. But a piece that goes to two replicas moves the round on only once.
+func (t *Turn) countUp(n int, req *http.Request) {
+	copies := 1
+	if isPiece(req) && req.URL.Query().Has("alone") {
+		copies = round.ActiveReplicas
+	}
 	t.note(func(traffic *Traffic) {
 		traffic.UpBytes += int64(n)
-		if isPiece && n > 0 {
-			t.Sent.Add(int64(n))
+		if isPiece(req) && n > 0 {
+			t.Sent.Add(int64(n / copies))
 			traffic.LastByte = t.Now()
 			traffic.FirstByte = cmp.Or(traffic.FirstByte, traffic.LastByte)
 		}

@@ -111,13 +111,17 @@ func (p *process) withRun(
 	}
 	if r.Use == admission.BankPiece {
 		h, _ := record.ParseHeader(run.Pieces[0].Data) // Accept refuses a malformed one
-		if err := lease.Work(ctx, p.node.Ingest.SecondReplica(run.Round, h.Bank, h.Shard)); err != nil {
+		peer := p.admission.Self
+		if !run.IsAlone {
+			peer = p.node.Ingest.SecondReplica(run.Round, h.Bank, h.Shard)
+		}
+		if err := lease.Work(ctx, peer); err != nil {
 			lease.Done(err)
 			lease.Release()
 			return err
 		}
 	}
-	leased := ingest.Run{Round: run.Round, QueuePlace: lease.Place}
+	leased := ingest.Run{Round: run.Round, QueuePlace: lease.Place, IsAlone: run.IsAlone}
 	var letGo []func()
 	for i, data := range lease.Buffers() {
 		copy(data, run.Pieces[i].Data)
@@ -147,12 +151,12 @@ func (p *process) withRun(
 
 func (p *process) putRun(
 	ctx context.Context, bank round.Bank, ticket string, run ingest.Run,
-) (acks []record.Ack, err error) {
+) (answer api.Acks, err error) {
 	err = p.withRun(ctx, fromBank(bank, ticket), run, func(run ingest.Run, release func()) (err error) {
-		acks, err = p.node.Ingest.Accept(ctx, bank, run, release)
+		answer.Acks, err = p.node.Ingest.Accept(ctx, bank, run, release)
 		return err
 	})
-	return acks, err
+	return answer, err
 }
 
 func (p *process) ackAgain(

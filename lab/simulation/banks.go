@@ -253,10 +253,10 @@ func (u *upload) sendPiecesOnce(r *round.Round, placement []round.ReplicaSet) er
 		}
 		node := remoteNode{u.client, pick(u.dice, placement[first][:]...)}
 		sending.Go(func() {
-			var acks []record.Ack
-			acks, errs[first] = node.PutRun(u.w.ctx, r.Number, "", run)
+			var answer api.Acks
+			answer, errs[first] = node.PutRun(u.w.ctx, r.Number, "", run)
 			for _, shard := range shards {
-				u.claim.Pieces[shard].Acks = slices.Clone(acks)
+				u.claim.Pieces[shard].Acks = slices.Clone(answer.Acks)
 			}
 		})
 	}

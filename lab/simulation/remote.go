@@ -161,23 +161,35 @@ func (r remoteNode) Probe(ctx context.Context, number round.Number, _ []byte) (a
 		})
 }
 
-func (r remoteNode) PutRun(
-	ctx context.Context, number round.Number, ticket string, pieces []api.Piece,
-) ([]record.Ack, error) {
-	run := ingest.Run{Round: number}
+func (r remoteNode) PutRun(ctx context.Context, n round.Number, ticket string, run []api.Piece) (api.Acks, error) {
+	return r.put(ctx, ingest.Run{Round: n}, ticket, run)
+}
+
+func (r remoteNode) PutAlone(ctx context.Context, n round.Number, ticket string, run []api.Piece) (api.Acks, error) {
+	answer, err := r.put(ctx, ingest.Run{Round: n, IsAlone: true}, ticket, run)
+	r.w.mu.Lock()
+	defer r.w.mu.Unlock()
+	r.w.note("pieces for one replica: "+string(codeOf(err)), r.name, "")
+	return answer, err
+}
+
+func (r remoteNode) put(ctx context.Context, run ingest.Run, ticket string, pieces []api.Piece) (api.Acks, error) {
 	for _, piece := range pieces {
 		run.Pieces = append(run.Pieces, ingest.Piece{Hash: piece.Hash, Data: slices.Concat(piece.Header, piece.Ciphertexts)})
 	}
-	acks, err := askRemote(ctx, r, "piece "+pieces[0].Hash.String(),
-		func(ctx context.Context, _ *aggregator.Node) ([]record.Ack, error) {
+	answer, err := askRemote(ctx, r, "piece "+pieces[0].Hash.String(),
+		func(ctx context.Context, _ *aggregator.Node) (api.Acks, error) {
 			return serving(ctx).putRun(ctx, round.Bank(r.name), ticket, run)
 		})
+	if r.w.AsksForTwice {
+		answer.Twice = api.Twice{WithinMs: time.Hour.Milliseconds(), LeftMs: time.Hour.Milliseconds()}
+	}
 	if len(pieces) > 1 {
 		r.w.mu.Lock()
 		defer r.w.mu.Unlock()
 		r.w.note("run of pieces: "+string(codeOf(err)), r.name, "")
 	}
-	return acks, err
+	return answer, err
 }
 
 func (r remoteNode) AckAgain(

@@ -21,7 +21,9 @@ type Scenario struct {
 	SumBytes int
 	// PushBytes says when a third copy is pushed: never if it is -1, always if 0, and while few banks send if 1.
 	PushBytes int64
-	Settings  policy.Settings
+	// AsksForTwice has the nodes ask the banks to send each piece to both its replicas, however slow their links are.
+	AsksForTwice bool
+	Settings     policy.Settings
 	// UsedRounds are round numbers that were used up before the run.
 	UsedRounds round.Number
 	// Weights has the weight of each bank, which is also its cap.
@@ -155,6 +157,7 @@ const FirstRunSeed = 500_000_000
 func (s *Scenario) enlarge(d dice) {
 	const bytesPerNode = 800 << 10
 	s.Runs, s.Nodes, s.CacheBytes = true, pick(d, 3, 4, 4), pick(d, 0, 1<<20, 1<<30)
+	s.AsksForTwice = s.Seed%2 == 1
 	s.Weights, s.UsedRounds, s.StormRounds = s.Weights[:min(len(s.Weights), 3)], 0, 1
 	s.Settings.Quorum = min(s.Settings.Quorum, len(s.Weights))
 	format := &s.Settings.Key.Residue

@@ -129,23 +129,15 @@ func (s *schedule) split(r shardRequest, goesOn bool) {
 	}
 }
 
-// sendRun tries one replica, once. Whatever has gone wrong then, sendPiece knows what to do about it.
-func (s *uploader) sendRun(ctx context.Context, r shardRequest) (err error) {
-	pieces, bytes := make([]api.Piece, len(r.run)), 0
-	for i, shard := range r.run {
-		pieces[i], err = s.piece(ctx, shard)
-		if err != nil {
-			return err
-		}
-		bytes += len(pieces[i].Header) + len(pieces[i].Ciphertexts)
-	}
+// sendRun tries one replica, once. Whatever has gone wrong then, sendSingle knows what to do about it.
+func (s *uploader) sendRun(ctx context.Context, r shardRequest, pieces []api.Piece) error {
 	tried := false
-	err = s.onReplica(ctx, r, func(ctx context.Context, node Node) error {
+	err := s.onReplica(ctx, r, func(ctx context.Context, node Node) error {
 		if tried {
 			return refusal.New(refusal.BadUpdate, "a run is not sent twice")
 		}
 		tried = true
-		acks, err := node.PutRun(ctx, s.Round, s.ticket, pieces)
+		acks, err := s.put(ctx, node, Node.PutRun, pieces...)
 		for _, shard := range r.run {
 			s.claim.Pieces[shard].Acks = acks
 			s.mayBeHeld[shard] = s.isWorthAskingFor(ctx, err) && !refusal.Is(err, refusal.BadUpdate, refusal.Overloaded)
@@ -154,9 +146,6 @@ func (s *uploader) sendRun(ctx context.Context, r shardRequest) (err error) {
 	})
 	if refusal.Is(err, refusal.BadUpdate) {
 		return errSendSingly
-	}
-	if err == nil && s.Progress != nil {
-		s.Progress(bytes)
 	}
 	return err
 }

@@ -30,6 +30,10 @@ type takers struct {
 	askedAgain atomic.Int64
 	// marked is the nodes that the cluster has found slow.
 	marked []round.NodeName
+	// wishes has what each node asks for in its answers. prepare, if set, sees the upload before it begins.
+	wishes  map[round.NodeName]api.Twice
+	prepare func(*uploader)
+	alone   atomic.Int64 // pieces that were not to be copied
 
 	mu                     sync.Mutex
 	requests, longest      int
@@ -63,13 +67,13 @@ func (k taker) AckAgain(context.Context, round.Number, int, round.Hash, string) 
 	return nil, refusal.New(refusal.NotHeld, "send it")
 }
 
-func (k taker) PutRun(ctx context.Context, _ round.Number, _ string, run []api.Piece) ([]record.Ack, error) {
+func (k taker) PutRun(ctx context.Context, _ round.Number, _ string, run []api.Piece) (api.Acks, error) {
 	first := must.Get(record.ParseHeader(run[0].Header)).Shard
 	for i, piece := range run[1:] {
 		shard := must.Get(record.ParseHeader(piece.Header)).Shard
 		if k.info.PieceReplicas[shard] != k.info.PieceReplicas[first] ||
 			shard <= must.Get(record.ParseHeader(run[i].Header)).Shard {
-			return nil, refusal.New(refusal.Forbidden, "this is no run")
+			return api.Acks{}, refusal.New(refusal.Forbidden, "this is no run")
 		}
 	}
 	count := func(delta int) {
@@ -82,9 +86,14 @@ func (k taker) PutRun(ctx context.Context, _ round.Number, _ string, run []api.P
 	count(1)
 	defer count(-1)
 	if err := errors.Join(k.serve(ctx, k.name, len(run)), ctx.Err()); err != nil {
-		return nil, err
+		return api.Acks{}, err
 	}
-	return []record.Ack{{Node: k.name}}, nil
+	return api.Acks{Acks: []record.Ack{{Node: k.name}}, Twice: k.wishes[k.name]}, nil
+}
+
+func (k taker) PutAlone(ctx context.Context, n round.Number, ticket string, run []api.Piece) (api.Acks, error) {
+	k.alone.Add(int64(len(run)))
+	return k.PutRun(ctx, n, ticket, run)
 }
 
 // upload sends every piece, with runs or without, and returns how long that took.
@@ -103,6 +112,9 @@ func (k *takers) upload(t *testing.T, inRuns bool) time.Duration {
 	s.pace.lateness = lateUpload
 	if inRuns {
 		s.longestRun = s.piecesInRun()
+	}
+	if k.prepare != nil {
+		k.prepare(s)
 	}
 	must.Do(s.run(t.Context(), s.allShards(), s.window(), s.sendPiece))
 	if shard := slices.IndexFunc(s.claim.Pieces, func(p record.PieceClaim) bool { return p.Acks == nil }); shard >= 0 {

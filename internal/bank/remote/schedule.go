@@ -61,6 +61,13 @@ type shardRequest struct {
 
 func (r shardRequest) pieces() int { return max(len(r.run), 1) }
 
+func (r shardRequest) shards() []int {
+	if r.run == nil {
+		return []int{r.shard}
+	}
+	return r.run
+}
+
 // schedule decides which shard goes to which replica, and when. It is a pure state
 // machine: [transfer.run] makes the requests.
 type schedule struct {
@@ -74,6 +81,8 @@ type schedule struct {
 	runLength, longestRun int
 	narrowing
 	isLinkSlow bool
+	// isTwice says that requests go to two replicas. Each then takes two places in the window, as it does two buffers.
+	isTwice bool
 	// flights has the requests that are under way, by their shards.
 	flights map[int]*flight
 	// nearest, if set, may swap a node for another of a shard's first few replicas, which are so many.
@@ -235,7 +244,11 @@ func (s *schedule) hasWorkFor(name round.NodeName, placement []round.ReplicaSet)
 func (s *schedule) hasRoom() bool {
 	all, sending := s.piecesUnderWay()
 	isIdle := sending == 0 && (s.isLinkSlow || s.isNarrowed())
-	return s.running < s.size || isIdle && (s.running == s.size || all <= firstUploadWindow)
+	size := s.size
+	if s.isTwice && size > minWindow {
+		size = max(size/2, minWindow)
+	}
+	return s.running < size || isIdle && (s.running == size || all <= firstUploadWindow)
 }
 
 func (s *schedule) piecesUnderWay() (all, sending int) {

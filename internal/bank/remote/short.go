@@ -141,11 +141,6 @@ func (l *leftovers) cancel() {
 	clear(l.stops)
 }
 
-// soleSender is a [Node] that can take a piece without copying it.
-type soleSender interface {
-	PutAlone(ctx context.Context, n round.Number, ticket string, piece api.Piece) ([]record.Ack, error)
-}
-
 // sendShort tries to get the acks for the only piece of a short round, without waiting for any one replica.
 // A bank's first piece goes the usual way, which measures the link. So does one for which this returns nil.
 func (s *uploader) sendShort(ctx context.Context, r shardRequest, piece api.Piece) []record.Ack {
@@ -173,7 +168,7 @@ func (s *uploader) sendShort(ctx context.Context, r shardRequest, piece api.Piec
 // putSmall sends a piece to one replica, which copies it to the others. It measures the link.
 func (s *uploader) putSmall(ctx context.Context, node Node, piece api.Piece) ([]record.Ack, error) {
 	began := s.env.Now()
-	acks, err := node.PutRun(ctx, s.Round, s.ticket, []api.Piece{piece})
+	acks, err := s.put(ctx, node, Node.PutRun, piece)
 	if err == nil {
 		s.noteOneCopy(s.env.Now().Sub(began)/2 - node.RoundTrip()) // It has made two hops.
 	}
@@ -199,12 +194,9 @@ func (s *uploader) sendToAll(
 	giveUp, began := time.AfterFunc(limit, cancel), s.env.Now()
 	defer giveUp.Stop()
 	ask := func(ctx context.Context, _ round.NodeName, node Node) ([]record.Ack, error) {
-		if sender, canSend := node.(soleSender); canSend {
-			return measure(s.Cluster, &s.paces.piece, func() ([]record.Ack, error) {
-				return sender.PutAlone(ctx, s.Round, s.ticket, piece)
-			})
-		}
-		return node.PutRun(ctx, s.Round, s.ticket, []api.Piece{piece})
+		return measure(s.Cluster, &s.paces.piece, func() ([]record.Ack, error) {
+			return s.put(ctx, node, Node.PutAlone, piece)
+		})
 	}
 	var p *poll[[]record.Ack]
 	var areEnough func()

@@ -44,7 +44,10 @@ func (l *nodeList) sharesZoneWithFailed(name round.NodeName, others []round.Node
 func (l *nodeList) zoneOf(name round.NodeName) string {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.byName[name].Zone
+	if n := l.byName[name]; n != nil {
+		return n.Zone
+	}
+	return ""
 }
 
 // spread puts each zone's first node before any zone's second.

@@ -49,6 +49,7 @@ type Controller struct {
 	// pieces times banks' pieces, without their way here, and copies those of other nodes.
 	pieces, copies, reads gauge
 	laggards              laggards
+	help                  help
 	queuedBytes           atomic.Int64 // of the pieces that wait for turns
 	bufferedBytes         atomic.Int64 // of its leases, and of the pieces that have been retained since
 
@@ -105,6 +106,8 @@ type Supplies struct {
 	// round trip to the farthest other node is 0.
 	ProcessorIsShort, ProcessorIsBusy, ProcessorIsFull func() bool
 	RoundTrip                                          func() time.Duration
+	// Load is what the machine has measured of its work over the last seconds, or nil.
+	Load func() *api.Load
 
 	bufferBytes int
 	turns       sync.Map // a *turnSupply for each other node, by its name
@@ -123,6 +126,7 @@ func NewSupplies(bufferBytes int) *Supplies {
 		ProcessorIsBusy:  func() bool { return false },
 		ProcessorIsFull:  func() bool { return false },
 		RoundTrip:        func() time.Duration { return 0 },
+		Load:             func() *api.Load { return nil },
 		probes:           supply{size: probesAtOnce},
 		scratch:          newQueue(scratchFactor * bufferBytes),
 		pools: [uses]supply{

@@ -59,10 +59,18 @@ type storing struct {
 	hasEnded bool
 }
 
-// beginStoring is for a piece whose copy goes to peer.
+// beginStoring is for a piece whose copy goes to peer, which is this node if the bank sends that copy itself.
 func (a *Controller) beginStoring(peer round.NodeName) *storing {
 	turns, link := a.turnsTo(peer)
 	w := &storing{a: a, began: time.Now(), leave: a.pieces.beginBehind(link.backlog(turns)), peer: peer}
+	if peer == a.Self { // It needs no copy, so it waits only for what a copy from another node would.
+		endPiece, endCopy := w.leave, a.copies.begin()
+		w.leave = func(succeeded bool) {
+			endPiece(succeeded)
+			endCopy(succeeded)
+		}
+		return w
+	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.review()
@@ -112,7 +120,7 @@ func (w *storing) end(succeeded bool) {
 	if w.timer != nil {
 		w.timer.Stop()
 	}
-	if succeeded {
+	if succeeded && w.peer != w.a.Self {
 		w.a.laggards.note(w.peer, time.Since(w.began))
 	}
 	if w.leave != nil {

@@ -14,6 +14,8 @@ import (
 // behind later ones. Each link to another node has its own turns, so a full one leaves no other idle.
 const (
 	firstTurns, leastTurns, mostTurns = 2, 1, 16
+	// Pieces that need no copy share the turns of the node itself, and are as many as those of all its links and theirs.
+	mostOwnTurns = 4 * mostTurns
 	// A large piece takes a turn for each turnBytes.
 	turnBytes = 512 << 10
 	// A quick node is kept busy by so many waiting bytes. More would only need memory, which is dear to touch.
@@ -75,10 +77,14 @@ func (a *Controller) takeTurn(
 	roundTrip := a.Supplies.RoundTrip()
 	r := a.pieces.read(pieceQueue, roundTrip)
 	alone := min(r.quickest, longestQuickest)
+	most := forDistance(mostTurns, roundTrip)
+	if peer == a.Self {
+		most = mostOwnTurns
+	}
 	began, limit := time.Now(), alone+slowTurn*(r.allowed-alone)
 	return func(succeeded bool) {
 		if took := time.Since(began); succeeded {
-			link.adjust(began, took, limit, amount, forDistance(mostTurns, roundTrip))
+			link.adjust(began, took, limit, amount, most)
 		}
 		release()
 	}, nil

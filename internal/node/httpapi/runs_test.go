@@ -61,10 +61,10 @@ func TestRunIsCheckedPieceByPieceAndAckedAsAWhole(t *testing.T) {
 		shards := shardsLike(info, first)
 		run := b.run(info, shards, nil)
 		must.Do(steadily(ctx, func() error {
-			acks, err := b.Conn(info.PieceReplicas[first][0]).PutRun(ctx, 1, "", run)
+			answer, err := b.Conn(info.PieceReplicas[first][0]).PutRun(ctx, 1, "", run)
 			for i, shard := range shards {
 				honest.Pieces[shard] = record.PieceClaim{
-					Hash: run[i].Hash, Fingerprint: must.Get(record.ParseHeader(run[i].Header)).Fingerprint, Acks: acks,
+					Hash: run[i].Hash, Fingerprint: must.Get(record.ParseHeader(run[i].Header)).Fingerprint, Acks: answer.Acks,
 				}
 			}
 			return err

@@ -28,7 +28,11 @@ func (s *Server) fill(c *call, lease *admission.Lease, body io.Reader, digests [
 	if c.caller.Role == identity.Bank {
 		note, end := s.Admission.Arrive(c.bank(), s.loadOf(c.round))
 		defer end()
-		body = notedReader{body, note}
+		copies := 1
+		if c.isAlone() { // The nodes add up their counts, to tell how far an upload has come.
+			copies = round.ActiveReplicas
+		}
+		body = notedReader{body, func(bytes int) { note(bytes / copies) }}
 	}
 	// The first n bytes of part i have arrived, and left bytes of the run have not.
 	for i, n, left, maySpill := 0, 0, total, s.ScratchDir != ""; ; {

@@ -68,7 +68,11 @@ func (s *Server) probe(c *call) error {
 
 func (s *Server) putPiece(c *call) error {
 	acks, err := s.acceptRun(c)
-	return c.sendJSON(api.Acks{Acks: acks, GiveWay: s.Admission.MustGiveWay(c.bank())}, err)
+	answer := api.Acks{Acks: acks, GiveWay: s.Admission.MustGiveWay(c.bank())}
+	if err == nil && s.Admission.NeedsHelp() {
+		answer.Twice = s.Node.Ingest.AskForTwice(c.round, c.bank())
+	}
+	return c.sendJSON(answer, err)
 }
 
 // acceptRun ends its turn before the answer is sent. A bank that did not read that would keep the door shut.
@@ -91,17 +95,23 @@ func (s *Server) acceptRun(c *call) (_ []record.Ack, err error) {
 	run, err := s.readRun(c, announced, lease)
 	s.Node.Control.NoteArrival(c.round, c.bank(), time.Since(began))
 	defer s.Node.Control.KeepWaiting(c.round, c.bank())()
+	peer := s.Admission.Self
+	if run.IsAlone = c.isAlone(); !run.IsAlone {
+		peer = s.Node.Ingest.SecondReplica(c.round, c.bank(), announced.headers[0].Shard)
+	}
 	if err == nil {
-		err = lease.Work(c.Context(), s.Node.Ingest.SecondReplica(c.round, c.bank(), announced.headers[0].Shard))
+		err = lease.Work(c.Context(), peer)
 	}
 	if err != nil {
 		lease.Release()
 		return nil, err
 	}
-	run.IsAlone = c.URL.Query().Has("alone")
 	// A copy to a slow replica may still need the buffer after this call, so Accept releases it.
 	return s.Node.Ingest.Accept(c.Context(), c.bank(), run, lease.Release)
 }
+
+// isAlone reports whether the bank sends the call's pieces to the other replicas itself.
+func (c *call) isAlone() bool { return c.URL.Query().Has("alone") }
 
 func (s *Server) copyPiece(c *call) error {
 	began := time.Now()

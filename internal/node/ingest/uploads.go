@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -22,6 +23,8 @@ const (
 	// In any other round, a node that has heard from busyBanks within busyWithin leaves the third copy to a sum.
 	// A checkpoint costs about as much as three pushed updates.
 	busyBanks, busyWithin = 4, 5 * time.Second
+	// longestTwice keeps a second copy from holding up a round of very large updates, which banks' links limit anyway.
+	longestTwice = 40 * time.Second
 	// arrivingWithin outlasts the time between two checks of a piece that is on its way in.
 	arrivingWithin = 2 * time.Second
 )
@@ -66,6 +69,21 @@ func (s *Service) IsArriving(n round.Number, bank round.Bank) bool {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	return u.round == n && u.banks[bank] != nil && time.Since(u.banks[bank].heardAt) < arrivingWithin
+}
+
+// AskForTwice is a busy node's wish to a bank. It is empty while pieces go to three replicas, and after the deadline.
+// A link that needs over a quarter of the deadline has no room to spare.
+func (s *Service) AskForTwice(n round.Number, bank round.Bank) api.Twice {
+	state, _ := s.View.State()
+	r := state.Rounds[n]
+	if r == nil || r.Phase != round.Open || len(r.Groups) == 0 || s.pushesThird(r, bank) {
+		return api.Twice{}
+	}
+	left := r.Deadline - s.RoundAge(state)
+	if left <= 0 {
+		return api.Twice{}
+	}
+	return api.Twice{WithinMs: min(r.Deadline/4, longestTwice).Milliseconds(), LeftMs: left.Milliseconds()}
 }
 
 // pushesThird reports whether a bank's pieces go to all three replicas. A huge round's always do, since its sums

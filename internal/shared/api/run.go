@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
-	"sync/atomic"
 
 	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -20,32 +19,19 @@ type Piece struct {
 
 // PutRun sends some pieces that have the same replicas to one of those, in the order of
 // their shards. Each ack covers them all. A run of one is the same request as PutPiece makes.
-func (c *Conn) PutRun(ctx context.Context, n round.Number, ticket string, run []Piece) ([]record.Ack, error) {
+func (c *Conn) PutRun(ctx context.Context, n round.Number, ticket string, run []Piece) (Acks, error) {
 	hashes, body := encodeRun(run)
-	answer, err := c.put(ctx, fmt.Sprintf("/v1/rounds/%d/pieces/%s", n, hashes), http.Header{HeaderTicket: {ticket}}, body)
-	if asked, ok := ctx.Value(giveWayKey{}).(*atomic.Bool); ok && answer.GiveWay {
-		asked.Store(true)
-	}
-	return answer.Acks, err
+	return c.put(ctx, fmt.Sprintf("/v1/rounds/%d/pieces/%s", n, hashes), http.Header{HeaderTicket: {ticket}}, body)
 }
 
-// PutAlone is PutRun for a bank that sends its piece to each replica itself. The node acks only its own copy.
-func (c *Conn) PutAlone(ctx context.Context, n round.Number, ticket string, piece Piece) ([]record.Ack, error) {
-	hash, body := encodeRun([]Piece{piece})
-	path := fmt.Sprintf("/v1/rounds/%d/pieces/%s?alone=1", n, hash)
-	answer, err := c.put(ctx, path, http.Header{HeaderTicket: {ticket}}, body)
-	return answer.Acks, err
+// PutAlone is PutRun for a bank that sends the run to the other replicas itself. The node acks only its own copy.
+func (c *Conn) PutAlone(ctx context.Context, n round.Number, ticket string, run []Piece) (Acks, error) {
+	hashes, body := encodeRun(run)
+	return c.put(ctx, fmt.Sprintf("/v1/rounds/%d/pieces/%s?alone=1", n, hashes), http.Header{HeaderTicket: {ticket}}, body)
 }
-
-type giveWayKey struct{}
 
 // MostGivingsWay is how often one upload can be sent back to the queue.
 const MostGivingsWay = 2
-
-// NoteGiveWay returns a context in which PutRun sets asked, if an answer has GiveWay.
-func NoteGiveWay(ctx context.Context, asked *atomic.Bool) context.Context {
-	return context.WithValue(ctx, giveWayKey{}, asked)
-}
 
 // CopyRun sends a run from one replica to another.
 func (c *Conn) CopyRun(ctx context.Context, n round.Number, place int64, run []Piece) (Acks, error) {
