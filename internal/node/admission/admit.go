@@ -195,7 +195,7 @@ func (a *Controller) Room() int {
 func (a *Controller) HearOfLine(at round.NodeName, queue *api.Queue) {
 	a.door.mu.Lock()
 	defer a.door.mu.Unlock()
-	a.door.lines.note(at, cmp.Or(queue, &api.Queue{}).Waiting)
+	a.door.lines.note(at, *cmp.Or(queue, &api.Queue{}))
 }
 
 // NoteCopy is for a copy of a bank's pieces that has arrived from another node. Call stored when it is on the disk.
@@ -230,7 +230,7 @@ func (a *Controller) measure() load {
 		held := float64(a.bufferedBytes.Load()) / float64(s.bufferBytes/2)
 		l.strain, l.hasSlack = max(l.strain, held), l.hasSlack && held < 0.5
 	}
-	l.link, l.isBusy = a.inflow.limit(), a.Supplies.ProcessorIsBusy()
+	l.link, l.isBusy = a.inflow.limit(), a.isBusy()
 	// Otherwise fewer reads would be no quicker, since all those that wait share one.
 	if a.Supplies.ProcessorIsShort() {
 		l.strain, l.hasSlack = max(l.strain, reads.strain()), l.hasSlack && reads.hasSlack()
@@ -238,6 +238,11 @@ func (a *Controller) measure() load {
 		l.isIdle = reads.age == 0 && a.isIdle()
 	}
 	return l
+}
+
+// isBusy counts a want of memory too. On a short processor, that is for pieces which the node itself is slow to read.
+func (a *Controller) isBusy() bool {
+	return a.Supplies.ProcessorIsBusy() || a.pools[BankPiece].wanted() && a.Supplies.ProcessorIsShort()
 }
 
 // isIdle is true until the first byte of a round's first piece arrives.
@@ -251,7 +256,7 @@ func (a *Controller) Queue() *api.Queue {
 	if waiting == 0 {
 		return nil
 	}
-	return &api.Queue{Waiting: waiting, Places: places, Short: a.shortage()}
+	return &api.Queue{Waiting: waiting, Places: places, Short: a.shortage(), IsBusy: a.isBusy()}
 }
 
 // shortage names what makes pieces slow. A copy that has arrived waits only for this node's disk, and

@@ -2,7 +2,6 @@ package admission
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -49,7 +48,7 @@ type load struct {
 	startTime time.Duration
 	// isIdle says that no upload has caused it any work of late.
 	isIdle bool
-	// isBusy says that the processor is what holds uploads up, so that the window applies.
+	// isBusy says that the node has no room for more bytes, so that the window applies.
 	isBusy bool
 	link   *linkLimit
 }
@@ -246,14 +245,9 @@ func (d *door) letIn() {
 		places, d.places = l.link.places, max(float64(l.link.places), leastPlaces)
 	}
 	d.window.review(showWithin + l.startTime)
-	window := math.MaxInt
-	if l.isBusy {
-		window = d.window.size(d.doors, d.lines.weightOf(len(d.line)))
-		d.places = min(d.places, float64(window)) // or all would rush in at the first calm moment
-		d.window.wasFull = len(d.line) > 0 && len(d.window.underWay) >= window
-	} else {
-		d.window.noteLeisure()
-	}
+	// Every upload reaches all the nodes, so one that has time to spare must hold back for the others.
+	window := d.window.allow(l.isBusy || d.lines.areBusy(), d.doors, d.lines.weightOf(len(d.line)), len(d.line) > 0)
+	d.places, d.behind = min(d.places, float64(window)), min(d.behind, float64(window))
 	// A full link limits all the doors alike.
 	for len(d.line) > 0 && len(d.window.underWay) < window &&
 		(l.strain <= 1 && len(d.starting) < places || l.link == nil && d.behind >= 1) {

@@ -1,12 +1,12 @@
 package admission
 
 import (
-	"cmp"
 	"maps"
 	"math"
 	"slices"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -17,7 +17,9 @@ import (
 // journal/window.md has the measurements.
 const (
 	windowTimes, leastWindow = 1.5, 2
-	// An upload that is on course for more than slowTimes the quickest time has a slow link, or has stopped.
+	// A busy node has calm moments. So the window does not end with the load, but doubles with each widenEvery.
+	widenEvery = 2 * time.Second
+	// An upload that is on course for more than slowTimes the usual time has a slow link, or has stopped.
 	// Until one has been timed, that is taken to be untimed.
 	slowTimes, untimed = 4, 4 * time.Second
 	// The quickest time is the least median of timesInMedian uploads in a row, so that no one bank sets it.
@@ -40,9 +42,9 @@ type window struct {
 	timed    int
 	quickest time.Duration
 	counts   []entryCount // the latest last
-	// wasFull says that it has just kept a bank waiting.
-	wasFull             bool
-	beganAt, reviewedAt time.Time
+	// busyAt is when the nodes were last busy. wasLeast says that banks then waited for a window that had not grown.
+	beganAt, reviewedAt, busyAt time.Time
+	wasLeast                    bool
 }
 
 type passage struct {
@@ -60,7 +62,7 @@ type entryCount struct {
 
 func (w *window) begin(v *visitor) {
 	if v.round != w.round {
-		*w = window{round: v.round, beganAt: time.Now()}
+		*w = window{round: v.round, beganAt: time.Now(), busyAt: w.busyAt}
 	}
 	if w.drop(v.bank); v.progress != nil {
 		w.underWay = append(w.underWay, passage{bank: v.bank, since: time.Now(), progress: v.progress})
@@ -83,6 +85,10 @@ func (w *window) review(toStart time.Duration) {
 		return
 	}
 	w.reviewedAt = time.Now()
+	slow := slowTimes * w.usual()
+	if len(w.times) > 0 {
+		toStart += w.usual() / 2 // Its first pieces may go to other nodes.
+	}
 	w.underWay = slices.DeleteFunc(w.underWay, func(p passage) bool {
 		entries, isUnderWay := p.progress()
 		w.count(entries)
@@ -91,7 +97,7 @@ func (w *window) review(toStart time.Duration) {
 			w.time(took)
 			return true
 		}
-		return took > toStart+time.Duration(p.stored*slowTimes*float64(cmp.Or(w.quickest, untimed)))
+		return took > toStart+time.Duration(p.stored*float64(slow))
 	})
 }
 
@@ -102,16 +108,10 @@ func (w *window) time(took time.Duration) {
 	}
 }
 
-// noteLeisure is for a node that has time to spare. If the window has brought that about, then uploads take longer
-// than they did for another reason than load, such as slower links.
-func (w *window) noteLeisure() {
-	if w.wasFull && len(w.times) > 0 {
-		w.quickest = w.usual()
-	}
-	w.wasFull = false
-}
-
 func (w *window) usual() time.Duration {
+	if len(w.times) == 0 {
+		return untimed
+	}
 	return slices.Sorted(slices.Values(w.times))[(len(w.times)-1)/2]
 }
 
@@ -125,14 +125,28 @@ func (w *window) count(entries int) {
 	}
 }
 
-// size is for one of some doors, whose line gives it some weight.
-func (w *window) size(doors int, weight float64) int {
+// allow returns how many uploads one of some doors may have under way, if its line gives it some weight.
+func (w *window) allow(isBusy bool, doors int, weight float64, doBanksWait bool) int {
+	size := w.entriesInTime() / float64(max(doors, 1))
+	if isBusy {
+		w.busyAt, w.wasLeast = time.Now(), doBanksWait && size <= leastWindow
+	}
+	calm := time.Since(w.busyAt)
+	if w.wasLeast && calm > widenEvery && len(w.times) > 0 {
+		// So few uploads have left the nodes idle. They take longer than at first for another reason, such as slower links.
+		w.quickest, w.wasLeast = w.usual(), false
+	}
+	return int(min(math.Round(max(size, leastWindow)*weight*math.Exp2(float64(calm)/float64(widenEvery))), math.MaxInt32))
+}
+
+// entriesInTime is how many the group gets in windowTimes the quickest time, or 0 if it is too early to tell.
+func (w *window) entriesInTime() float64 {
 	entries := 0.0
 	if n := len(w.counts); n > 0 && (w.timed >= firstTimed || time.Since(w.beganAt) > firstFor) {
 		counted := max(time.Since(w.counts[0].at), w.quickest, leastQuickest)
 		entries = float64(w.counts[n-1].entries-w.counts[0].entries) * windowTimes * float64(w.quickest) / float64(counted)
 	}
-	return int(math.Round(max(entries/float64(max(doors, 1)), leastWindow) * weight))
+	return entries
 }
 
 // Doors that keep the same pace would still have lines of unequal lengths, by chance. So one whose line is longer than
@@ -146,22 +160,33 @@ const (
 	lineMemory = 5 * time.Second
 )
 
-// lines has how many banks wait at some other nodes.
+// lines has the queues of some other nodes.
 type lines map[round.NodeName]heardLine
 
 type heardLine struct {
-	waiting int
-	at      time.Time
+	api.Queue
+	at time.Time
 }
 
-func (l lines) note(at round.NodeName, waiting int) { l[at] = heardLine{max(waiting, 0), time.Now()} }
+func (l lines) note(at round.NodeName, queue api.Queue) { l[at] = heardLine{queue, time.Now()} }
+
+// areBusy takes the word of two nodes, since one may lie.
+func (l lines) areBusy() bool {
+	busy := 0
+	for _, line := range l {
+		if line.IsBusy && time.Since(line.at) <= lineMemory {
+			busy++
+		}
+	}
+	return busy >= round.VouchersNeeded
+}
 
 // weightOf compares a line with the middle one of all.
 func (l lines) weightOf(own int) float64 {
 	maps.DeleteFunc(l, func(_ round.NodeName, line heardLine) bool { return time.Since(line.at) > lineMemory })
 	all := []int{own}
 	for _, line := range l {
-		all = append(all, min(line.waiting, maxWaiters))
+		all = append(all, min(max(line.Waiting, 0), maxWaiters))
 	}
 	slices.Sort(all)
 	ratio := float64(2*(own+evenLine)) / float64(all[len(all)/2]+all[(len(all)-1)/2]+2*evenLine)

@@ -3,12 +3,14 @@ package admission
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -105,7 +107,7 @@ func TestBusyNodesKeepFewUploadsUnderWayAndLoseNoThroughput(t *testing.T) {
 			g, each := newBusyGroup(capacity), int(60*capacity/groupDoors)
 			took := slices.Max(g.play(t.Context(), alone, slices.Repeat([]int{each}, groupDoors)...))
 			needed := max(int(capacity*alone.Seconds()), leastWindow*groupDoors)
-			if g.mostUnderWay > 2*needed || took > 80*time.Second {
+			if g.mostUnderWay > windowTimes*mostWeight*needed || took > 85*time.Second {
 				t.Errorf("a minute's uploads took %s, with %d at once where %d keep the nodes busy", took, g.mostUnderWay, needed)
 			}
 		})
@@ -131,30 +133,44 @@ func TestALongerLineIsServedFaster(t *testing.T) {
 	})
 }
 
-func TestWhatOthersSayOfTheirLinesNeverShutsADoor(t *testing.T) {
-	heard := lines{}
-	heard.note("honest", 20)
-	heard.note("liar", 1<<62)
-	if weight := heard.weightOf(20); weight != 1 {
-		t.Errorf("one liar of three changed a door's weight to %v", weight)
+func TestNodesThatAreCalmAtTimesKeepTheirWindows(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, began := newBusyGroup(2), time.Now()
+		for i, a := range g.nodes { // The first is never busy, and the others rest together.
+			a.Supplies.ProcessorIsBusy = func() bool { return i > 0 && time.Since(began)%(4*time.Second) < 3*time.Second }
+		}
+		if g.play(t.Context(), 4*time.Second, 60, 60, 60, 60, 60); g.mostUnderWay > 60 {
+			t.Errorf("%d of 300 uploads were under way at once", g.mostUnderWay)
+		}
+	})
+}
+
+func TestOneNodesWordOfItsLineChangesNoWindow(t *testing.T) {
+	heard, lie := lines{}, api.Queue{Waiting: math.MaxInt, IsBusy: true}
+	heard.note("honest", api.Queue{Waiting: 20})
+	heard.note("liar", lie)
+	if weight := heard.weightOf(20); weight != 1 || heard.areBusy() {
+		t.Errorf("one liar of three gave a door the weight %v, or had it taken for busy", weight)
 	}
-	heard.note("honest", 1<<62)
-	if size := new(window).size(groupDoors, heard.weightOf(1)); size < 1 {
+	heard.note("honest", lie)
+	if size := new(window).allow(heard.areBusy(), groupDoors, heard.weightOf(1), true); size < 1 {
 		t.Errorf("two liars left a window of %d", size)
 	}
 }
 
-func TestAWindowThatLeavesTheNodeIdleFollowsSlowerUploads(t *testing.T) {
-	var w window
-	for _, took := range []time.Duration{1, 1, 1, 1, 1, 3, 3, 3, 3, 3} {
-		w.time(took * time.Second)
-	}
-	if w.noteLeisure(); w.quickest != time.Second {
-		t.Errorf("a node that is idle for want of banks takes %s for the quickest time", w.quickest)
-	}
-	w.wasFull = true
-	if w.noteLeisure(); w.quickest != 3*time.Second {
-		t.Errorf("a node that is idle while banks wait takes %s for the quickest time", w.quickest)
+func TestAWindowThatLeavesTheNodesIdleFollowsSlowerUploads(t *testing.T) {
+	for doBanksWait, want := range map[bool]time.Duration{false: time.Second, true: 3 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			var w window
+			for _, took := range []time.Duration{1, 1, 1, 1, 1, 3, 3, 3, 3, 3} {
+				w.time(took * time.Second)
+			}
+			w.allow(true, groupDoors, 1, doBanksWait)
+			time.Sleep(2 * widenEvery)
+			if size := w.allow(false, groupDoors, 1, doBanksWait); w.quickest != want || size != 4*leastWindow {
+				t.Errorf("banks wait: %t; the quickest time is %s, and the window %d", doBanksWait, w.quickest, size)
+			}
+		})
 	}
 }
 

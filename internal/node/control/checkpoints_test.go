@@ -128,7 +128,7 @@ func TestALateMarkAndTheNextCheckpointAreOneWrite(t *testing.T) {
 			}
 			pass(time.Second)
 			if state := x.State(); state.Saved(firstGroup) != 1 || !hasCheckpoint(2)(state) {
-				t.Errorf("after sums that took %s, %d entries are saved, or no checkpoint follows", sumsTake, state.Saved(firstGroup))
+				t.Errorf("after sums that took %s, the mark or the next checkpoint is missing", sumsTake)
 			}
 			nodes[0].ExpectWrites(writes, "two checkpoints and a mark")
 		})

@@ -11,7 +11,7 @@ const (
 	// A machine that is idle for less than leastIdlePart has no more to give.
 	leastIdlePart = 0.08
 	// A virtual machine that can carry no more packets may still be idle for up to muchIdlePart.
-	muchIdlePart = 0.3
+	muchIdlePart = 0.4
 	// The kernel counts in hundredths of a second, so a shorter span would be too coarse.
 	leisureSpan = 500 * time.Millisecond
 )

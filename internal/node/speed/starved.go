@@ -40,7 +40,9 @@ type nap struct {
 }
 
 // Take takes naps while the node is active, until ctx ends.
-func (n *Naps) Take(ctx context.Context, activity *clock.Activity, processorTime func() time.Duration, isBusy func() bool) {
+func (n *Naps) Take(
+	ctx context.Context, activity *clock.Activity, processorTime func() time.Duration, isBusy func() bool,
+) {
 	for activity.Sleep(ctx, napEvery, timing.Idle) {
 		due := time.Now().Add(napLength)
 		clock.Sleep(ctx, napLength)

@@ -16,6 +16,8 @@ type Queue struct {
 	Places int `json:"places"`
 	// Short is empty while the node is still finding out how many uploads it can take.
 	Short Resource `json:"short,omitempty"`
+	// IsBusy says that more uploads at once would only slow one another down at this node.
+	IsBusy bool `json:"busy,omitempty"`
 }
 
 // Resource is something of which a node can be short.
