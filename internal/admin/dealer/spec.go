@@ -249,7 +249,7 @@ func (s Spec) genesis(key *ckks.Key) policy.Genesis {
 		Manual:       f.Manual,
 		RetainRounds: f.RetainRounds,
 		ReplaceAfter: f.ReplaceAfter, GroupBanks: f.GroupBanks, LowBits: f.LowBits, AlwaysCut: f.AlwaysCut,
-		NoWaitForWeight: f.NoWaitForWeight,
+		NoWaitForWeight: f.NoWaitForWeight, ForJobs: f.Model.IsForTrees(),
 	}}
 	for _, bank := range s.Banks {
 		g.Members = append(g.Members, policy.Member{Bank: round.Bank(bank.Name), Least: bank.Least, Cap: bank.Cap})

@@ -24,7 +24,7 @@ type putOff struct {
 // closesOnABank reports whether a change closes the open round although a bank could still come.
 func closesOnABank(s *rules.State, change *rules.Change) bool {
 	r := s.Current()
-	return r != nil && r.Phase == round.Open && !r.IsClosing && s.ReceiptCount(r) < s.Reachable(r) &&
+	return r != nil && r.Phase == round.Open && !r.IsClosing && s.ReceiptCount(r) < s.Reachable(r) && !s.HasWholeJob(r) &&
 		slices.ContainsFunc(change.Rounds, func(next *round.Round) bool { return next.Phase == round.Closed || next.IsClosing })
 }
 

@@ -22,7 +22,7 @@ func (s *State) closeIfDue(r *round.Round, clock Clock) *Change {
 		edited := c.editRound(r)
 		edited.IsClosing, edited.Overdue = false, nil
 		return c
-	case !meetsTerms, !isComplete && clock.SinceOpening < r.Deadline:
+	case !meetsTerms, !isComplete && clock.SinceOpening < r.Deadline && !(s.HasWholeJob(r) && s.isSettled(r)):
 		return nil
 	case isComplete && len(s.Pending(r)) == 0:
 		return s.close(r, clock)

@@ -73,7 +73,7 @@ func (f *federation) forged(n round.Number, what string) *rules.State {
 	first := *receipts[0]
 	receipts[0] = &first
 	signAgain := func(bank *identity.Credentials) {
-		claim := record.Claim{Key: r.Key.ID, Nonce: first.Nonce, Weight: first.Weight}
+		claim := record.Claim{Key: r.Key.ID, Nonce: first.Nonce, Weight: first.Weight, Note: first.Note}
 		for _, hash := range first.Pieces {
 			claim.Pieces = append(claim.Pieces, record.PieceClaim{Hash: hash})
 		}
@@ -82,12 +82,15 @@ func (f *federation) forged(n round.Number, what string) *rules.State {
 	}
 	forgeries := map[string]func(){
 		"":               func() {},
+		"early":          func() { r.Overdue, s.Settings.ForJobs = nil, false },
 		"quorum":         func() { r.Quorum-- },
 		"key":            func() { r.Key.ID[0]++ },
 		"fewer-orders":   func() { r.Orders-- },
 		"more-orders":    func() { r.Orders++ },
 		"previous":       func() { r.Previous = n - 1 },
 		"one-bank":       func() { receipts = receipts[:1] },
+		"no-note":        func() { first.Note, r.Overdue = "", nil; signAgain(f.kits.Bank(first.Bank)) },
+		"no-proof":       func() { r.Overdue = nil },
 		"bank-twice":     func() { receipts = append(receipts, &first) },
 		"weight":         func() { first.Weight++ },
 		"piece":          func() { first.Pieces = []round.Hash{{1}, {2}} },

@@ -103,6 +103,7 @@ type federation struct {
 	*rules.State
 	kits     *roundtest.Federation
 	operator string
+	note     string // of the next upload
 	since    time.Duration
 	starts   int
 	keys     map[round.NodeName]ed25519.PrivateKey
@@ -144,6 +145,10 @@ func (f *federation) do(command string, args []string) string {
 	switch command {
 	case "cadence": // SECONDS
 		f.Settings.Cadence = duration
+	case "for-jobs":
+		f.Settings.ForJobs = true
+	case "job": // BANKS, which the following uploads name as the members of their job
+		f.note = "job of " + round.Among(strings.Fields(strings.Join(args, " "))).String()
 	case "manual":
 		f.Settings.Manual = true
 	case "at": // SECONDS since the newest round opened
@@ -314,7 +319,7 @@ func fingerprintOf(bank round.Bank, shard int) residue.Fingerprint {
 // upload makes a claim for the newest round. Its nonce remembers which.
 func (f *federation) upload(bank round.Bank, weight uint64, ackers []string) {
 	r := cmp.Or(f.Rounds[f.Newest], &round.Round{Key: testKey, ResultReplicas: make([]round.ReplicaSet, 2)})
-	claim := &record.Claim{Key: r.Key.ID, Nonce: round.Nonce{byte(f.Newest)}, Weight: weight}
+	claim := &record.Claim{Key: r.Key.ID, Nonce: round.Nonce{byte(f.Newest)}, Weight: weight, Note: f.note}
 	f.claims[bank] = claim
 	if len(ackers) == 0 {
 		for _, node := range f.Nodes {

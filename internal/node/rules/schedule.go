@@ -100,7 +100,7 @@ func (s *State) checkNotEarly(r *round.Round) error {
 				accountedFor[bank] = true
 			}
 		}
-		if known && len(accountedFor) < expected && !s.IsOverdue(r.Number, r.Overdue) {
+		if known && len(accountedFor) < expected && !s.HasWholeJob(r) && !s.IsOverdue(r.Number, r.Overdue) {
 			return fmt.Errorf("the ledger closed round %d, which lacks a bank, with no proof that its deadline has passed",
 				r.Number)
 		}

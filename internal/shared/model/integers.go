@@ -15,6 +15,9 @@ func (l Layout) Summed() bool {
 	return slices.ContainsFunc(l, func(t Tensor) bool { return t.Dtype == Int64 && !t.Local })
 }
 
+// IsForTrees reports whether it is the layout that Python's sealedsum.trees gives.
+func (l Layout) IsForTrees() bool { return len(l) == 1 && l[0].Name == "trees" && l.Summed() }
+
 // CheckIntegers refuses a flat vector of the wrong length, or with a value beyond
 // ±bound. Such a value could make a total wrap around.
 func (l Layout) CheckIntegers(values []int64, bound float64) error {

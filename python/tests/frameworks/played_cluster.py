@@ -11,6 +11,7 @@ import numpy as np
 
 import sealedsum
 from sealedsum import Aggregate, Manifest, Status, errors
+from sealedsum._bank import among_of
 
 RETAINED = 12
 
@@ -20,7 +21,7 @@ class Crash(BaseException):
 
 
 class PlayedCluster:
-    """A round closes once it has a quorum and the deadline has passed.
+    """A round closes once it has a quorum and the deadline has passed, or all members of a job are in it.
 
     To save time, it does not wait for a bank that has been in no round for as long as the deadline.
     """
@@ -39,15 +40,21 @@ class PlayedCluster:
         self.banks: list[Any] = [PlayedBank(self, f"bank-{i + 1:04}", folder) for i in range(banks)]
         self.open, self.opened = 1, time.monotonic()
         self.entries: dict[str, tuple[str, Any]] = {}
+        self.notes: dict[str, str | None] = {}
         self.published: dict[int, tuple[Manifest, Any]] = {}
         self.changed = threading.Condition()
         self.watch: Callable[[Manifest, dict[str, Any]], object] = lambda manifest, sent: None
 
+    def _has_whole_job(self) -> bool:
+        jobs = {note: [b for b in self.entries if self.notes[b] == note] for note in set(self.notes.values())}
+        return any(len(of) >= self.quorum and note == f"job of {among_of(of)}" for note, of in jobs.items())
+
     def close_if_due(self) -> None:
         since = time.monotonic() - self.deadline
-        if len(self.entries) < self.quorum or (
-            self.opened > since and any(b.seen > since and b.name not in self.entries for b in self.banks)
-        ):
+        awaits = self.opened > since and any(
+            b.seen > since and b.name not in self.entries for b in self.banks
+        )
+        if len(self.entries) < self.quorum or (awaits and not self._has_whole_job()):
             return
         groups: dict[str, list[str]] = {}
         for bank, (question, _) in sorted(self.entries.items()):
@@ -80,7 +87,7 @@ class PlayedBank:
         self.before: Callable[[str, int], object] = lambda call, round: None
         """Is called before each submit and fetch, and may wait or raise."""
 
-    def submit(self, tensors: Any, *, round: int, start: str, **_: Any) -> None:
+    def submit(self, tensors: Any, *, round: int, start: str, note: str | None, **_: Any) -> None:
         self.before("submit", round)
         cluster = self._cluster
         assert np.abs(tensors["trees"]).max() <= self.bound
@@ -92,6 +99,7 @@ class PlayedBank:
             if self.name in cluster.entries:
                 raise errors.Duplicate
             cluster.entries[self.name] = start, tensors["trees"].copy()
+            cluster.notes[self.name] = note
             cluster.close_if_due()
 
     def fetch(self, round: int, wait: float) -> Aggregate:
@@ -143,6 +151,8 @@ def train_together(banks: Sequence[Any], params: Any, x: Any, y: Any, **options:
     def train(bank: Any, number: int) -> Any:
         own = slice(number, None, len(banks))
         more: dict[str, Any] = {"job": "test", "progress": False, "wait": 300} | options
+        if isinstance(x, np.ndarray):
+            more["feature_names"] = [f"f{i}" for i in range(x.shape[1])]
         if "weight" in more:
             more["weight"] = more["weight"][own]
         if "valid" in more:

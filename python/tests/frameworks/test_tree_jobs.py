@@ -153,6 +153,15 @@ def test_a_member_that_is_away_is_named_and_another_job_can_run_before_it_goes_o
     assert at_each(cluster.banks, usual) == [expected[0]] * 3
 
 
+def test_a_restart_of_a_member_waits_for_no_other_bank(tmp_path, expected):
+    cluster = PlayedCluster(tmp_path, 4, quorum=3, deadline=100_000)
+    *members, other = cluster.banks
+    other.seen = time.monotonic()
+    crash_at(members[1], 30)
+    names = [bank.name for bank in members]
+    assert at_each(members, lambda bank, i: usual(bank, i, members=names)) == [expected[0]] * 3
+
+
 def test_a_job_takes_the_banks_that_come_and_then_keeps_them(tmp_path, expected):
     cluster, has_begun, refused = PlayedCluster(tmp_path, 5, quorum=3), threading.Event(), threading.Event()
     late = cluster.banks[3]
@@ -240,6 +249,10 @@ def test_members_that_cannot_make_a_sum_are_refused(tmp_path):
         ({"x": rows(1)[0][["amount", "hour", "age", "shop"]]}, "columns at bank-0002, first in column"),
         ({"x": rows(1)[0].iloc[:, :3]}, "columns at bank-0002"),
         (
+            {"x": np.zeros((500, 4)), "feature_names": ["age", "amount", "hour", "shop"]},
+            "columns at bank-0002, first in column 'a",
+        ),
+        (
             {"x": rows(1)[0].assign(shop=lambda x: x.shop.cat.reorder_categories(list("zyxwv")))},
             "first in the categories of column 'shop'",
         ),
@@ -288,6 +301,12 @@ def test_banks_that_differ_are_named_before_any_row_is_summed(tmp_path, monkeypa
         ({"x": rows(0)[0].assign(age="old")}, BadUpdate, "'age' has the type"),
         ({"x": rows(0)[0].rename(columns={"age": "age[0]"})}, BadUpdate, "XGBoost does not take"),
         ({"x": np.zeros(500)}, BadUpdate, "two axes"),
+        ({"x": np.zeros((500, 2))}, BadUpdate, "training rows have no names.*feature_names"),
+        ({"x": pd.DataFrame(np.zeros((500, 2)))}, BadUpdate, "training rows have no names"),
+        ({"valid": (np.zeros((500, 4)), rows(1)[1])}, BadUpdate, "validation rows have no names"),
+        ({"x": np.zeros((500, 2)), "feature_names": ["age"]}, BadUpdate, "must list the 2 columns"),
+        ({"x": np.zeros((500, 2)), "feature_names": ["age", "age"]}, BadUpdate, "the same name"),
+        ({"feature_names": ["age", "amount", "hour", "shop"]}, BadUpdate, "in their order"),
         ({"valid": (rows(1)[0].iloc[:, ::-1], rows(1)[1])}, BadUpdate, "in the same order"),
     ],
 )

@@ -26,6 +26,7 @@ def train(bank, number, **options):
     x = np.random.default_rng(number).normal(size=(1000, 3))
     params = {"objective": "binary:logistic", "max_depth": 2, "subsample": 0.8, "nthread": 1}
     options = {"job": "cards", "num_boost_round": 11, "progress": False, "wait": PATIENCE_S} | options
+    options["feature_names"] = ["amount", "age", "hour"]
     return bytes(sealedsum.trees.train(bank, params, x, x[:, 0] > x[:, 1] ** 2, **options).save_raw())
 
 
@@ -106,6 +107,18 @@ def test_some_banks_of_the_roster_run_a_job_without_an_operator(tmp_path: Path) 
     with sealedsum.local_cluster(LAYOUT, banks=4, quorum=3, deadline=0.2) as cluster:
         banks = cluster.banks()[1:]
         models = at_each(banks, lambda bank, i: train(bank, i, num_boost_round=2, join_for=0))
+        assert models == undisturbed(tmp_path, 3, num_boost_round=2)
+
+
+@pytest.mark.parametrize("model", [None, "added"])
+def test_a_job_waits_for_no_bank_that_is_not_its_member(tmp_path: Path, model: str | None) -> None:
+    first = sealedsum.Statistics.layout() if model else LAYOUT
+    with sealedsum.local_cluster(first, banks=4, quorum=3, deadline=100_000) as cluster:
+        if model:
+            cluster.add_model(model, LAYOUT, quorum=3)
+        banks = cluster.banks(model)[1:]
+        names = [bank.name for bank in banks]
+        models = at_each(banks, lambda bank, i: train(bank, i, num_boost_round=2, members=names))
         assert models == undisturbed(tmp_path, 3, num_boost_round=2)
 
 

@@ -5,7 +5,7 @@
 It needs the extra `sealedsum[trees]`. docs/trees.md is the guide.
 """
 
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
@@ -50,6 +50,7 @@ def train(
     job: str,
     num_boost_round: int = 500,
     *,
+    feature_names: Sequence[str] | None = None,
     weight: Any = None,
     class_weight: Mapping[int, float] | None = None,
     valid: tuple[Any, ...] | None = None,
@@ -78,6 +79,7 @@ def train(
         y: the labels.
         job: a name for this training. Each trial needs a new one.
         num_boost_round: how many trees to grow, for each class.
+        feature_names: what each column of an array is. The members compare these, so an array needs them.
         weight: each row's weight.
         class_weight: a factor for the weights of the training rows that have each label.
         valid: held-out rows, as (x, y) or (x, y, weight). Each round is scored on those of all members.
@@ -96,8 +98,8 @@ def train(
         from sealedsum.trees import _booster
     except ModuleNotFoundError as error:
         raise ModuleNotFoundError("training trees needs XGBoost: pip install 'sealedsum[trees]'") from error
-    rows = _rows.read(x, y, weight, "training")
-    held_out = None if valid is None else _rows.read_validation(valid, rows.schema)
+    rows = _rows.read(x, y, weight, feature_names, "training")
+    held_out = None if valid is None else _rows.read_validation(valid, feature_names, rows.schema)
     settings = _settings.read(
         params,
         rows.schema.names,

@@ -19,7 +19,7 @@ NO_PARENT = 2**31 - 1
 def envelope(schema: Schema, objective: Objective, base_score: float = 0.5) -> dict[str, Any]:
     """Has XGBoost write all of a model's file but the trees, in its own form, from two blank rows."""
     blank: Any = np.zeros((2, len(schema.names)), np.float32)
-    if schema.is_named:
+    if schema.categories:
         import pandas
 
         blank = pandas.DataFrame(blank, columns=list(schema.names))
@@ -27,7 +27,8 @@ def envelope(schema: Schema, objective: Objective, base_score: float = 0.5) -> d
             blank[schema.names[column]] = pandas.Categorical.from_codes([0, 0], dtype=dtype)
     params = {"objective": objective.settings.objective, "base_score": base_score, "nthread": 1}
     try:
-        rows = xgboost.DMatrix(blank, np.ones(2), enable_categorical=True, nthread=1)
+        names = list(schema.names)
+        rows = xgboost.DMatrix(blank, np.ones(2), feature_names=names, enable_categorical=True, nthread=1)
     except (ValueError, TypeError) as error:
         raise BadUpdate(f"XGBoost does not take these columns: {error}") from error
     return dict(json.loads(xgboost.train(params | objective.parameters(), rows, 1).save_raw("json")))

@@ -120,8 +120,12 @@ class _Hello:
     def _say(self, wanted: set[str], deadline: Deadline) -> tuple[Manifest, bool]:
         rounds, mixed = self._rounds, 0
         while True:
+            # A bank of another job would keep interrupting this one, if no hello waited for it.
+            enough = wanted if rounds.last_seen <= wanted else ()
             try:
-                manifest, ready = rounds.exchange(f"hello {FORMAT}", np.array([int(self.is_ready)]), wanted)
+                manifest, ready = rounds.exchange(
+                    f"hello {FORMAT}", np.array([self.is_ready]), wanted, enough
+                )
                 return manifest, bool(ready[0])
             except Interrupted as interrupted:
                 if interrupted.manifest and rounds.bank.name in interrupted.manifest.banks:

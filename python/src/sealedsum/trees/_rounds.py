@@ -3,13 +3,13 @@
 import hashlib
 import math
 import time
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from contextlib import suppress
 
 import numpy as np
 from numpy.typing import NDArray
 
-from sealedsum._bank import Bank
+from sealedsum._bank import Bank, among_of
 from sealedsum._records import Manifest, Status
 from sealedsum._waiting import OUTAGES, Deadline, log
 from sealedsum.errors import (
@@ -30,7 +30,6 @@ Cells = NDArray[np.int64]
 TENSOR = "trees"
 TAG_CELLS, CELL_BYTES = 2, 3  # Every plan takes values of three bytes.
 FIRST_REMINDER_S, REMIND_EVERY_S = 20, 120
-SLOW_ROUND_S = 10
 
 
 class Interrupted(Exception):
@@ -47,7 +46,8 @@ class Rounds:
         self.bank, self.job, self.wait = bank, job, wait
         self.round = 0
         """The round of the next exchange."""
-        self._has_explained = False
+        self.last_seen: set[str] = set()
+        """The banks in the round of the last exchange."""
         self._take_shape(bank.layout, bank.bound)
 
     def _take_shape(self, layout: dict[str, tuple[int, ...]], bound: float) -> None:
@@ -86,48 +86,40 @@ class Rounds:
                 if self.bank.name not in owing:
                     own = np.zeros_like(own)
                     self._await_a_late_member(owing, time.monotonic() + patience)
-                began = time.monotonic()
-                manifest, more = self.exchange(f"{question} {start} of {len(cells)}", own, owing)
+                manifest, more = self.exchange(f"{question} {start} of {len(cells)}", own, owing, members)
                 if not manifest.banks.keys() <= set(members):
                     raise Interrupted(manifest)
                 totals[start : start + len(own)] += more
                 owing -= manifest.banks.keys()
-                if manifest.missing and not owing and time.monotonic() - began > SLOW_ROUND_S:
-                    self._explain_deadline()
         return totals
 
-    def _explain_deadline(self) -> None:
-        if not self._has_explained:
-            self._has_explained = True
-            log.warning(
-                'job "%s" lacks some banks of the roster, so each of its sums waits for the deadline. An '
-                "operator can shorten that with 'sealedsum settings --model %s --deadline 1s'",
-                self.job,
-                self.bank.model,
-            )
+    def exchange(
+        self, question: str, cells: Cells, owing: set[str], members: Collection[str]
+    ) -> tuple[Manifest, Cells]:
+        """Sends to one round if that still takes uploads, and returns its totals.
 
-    def exchange(self, question: str, cells: Cells, owing: set[str]) -> tuple[Manifest, Cells]:
-        """Sends to one round if that still takes uploads, and returns its totals."""
+        The round closes once all the members have named each other. With none, it waits for the roster.
+        """
         # The tag shows the question of a round that this bank is not in.
         name = hashlib.sha256(f"{question} in {self.round}, {self._cells}, {self.bound}".encode()).digest()
         tag, filled = to_cells(name[: TAG_CELLS * CELL_BYTES]), np.zeros(self._cells, np.int64)
         filled[: TAG_CELLS + len(cells)] = np.concatenate([tag, cells])
         try:
-            self._submit(filled, name.hex())
+            self._submit(filled, name.hex(), f"job of {among_of(members)}" if members else None)
             manifest, totals = self._fetch(owing)
         except MixedQuestions as mixed:
-            self.round += 1
+            self.round, self.last_seen = self.round + 1, set(mixed.manifest.banks if mixed.manifest else ())
             raise Interrupted(mixed.manifest) from mixed
         except (Abandoned, Expired) as error:
             self.round += 1
             self.catch_up()
             raise Interrupted from error
-        self.round += 1
+        self.round, self.last_seen = self.round + 1, set(manifest.banks)
         if not np.array_equal(totals[:TAG_CELLS], tag * len(manifest.banks)):
             raise Interrupted(manifest)
         return manifest, totals[TAG_CELLS:][: len(cells)]
 
-    def _submit(self, cells: Cells, question: str) -> None:
+    def _submit(self, cells: Cells, question: str, note: str | None) -> None:
         # What this bank sent before a restart may be in the round. The result then shows another question.
         with suppress(Duplicate, RoundClosed):
             try:
@@ -137,6 +129,7 @@ class Rounds:
                     start=question,
                     among="any",
                     bound=self.bound,
+                    note=note,
                     wait=self.wait,
                 )
             except (BadUpdate, Terms):  # The round may have another shape.

@@ -23,7 +23,6 @@ class Schema:
     """What the columns are."""
 
     names: tuple[str, ...]
-    is_named: bool
     categories: dict[int, Any]
     """The pandas type of each column of categories, by its number."""
 
@@ -58,8 +57,9 @@ class Rows:
         return np.ascontiguousarray(bins.T)
 
 
-def read(x: Any, y: Any, weight: Any, what: str) -> Rows:
-    schema, columns = _read_frame(x, what) if hasattr(x, "iloc") and x.ndim == 2 else _read_array(x, what)
+def read(x: Any, y: Any, weight: Any, names: Sequence[str] | None, what: str) -> Rows:
+    is_frame = hasattr(x, "iloc") and x.ndim == 2
+    schema, columns = _read_frame(x, names, what) if is_frame else _read_array(x, names, what)
     if not columns:
         raise BadUpdate(f"the {what} rows have no columns")
     for name, column in zip(schema.names, columns, strict=True):
@@ -72,10 +72,10 @@ def read(x: Any, y: Any, weight: Any, what: str) -> Rows:
     return Rows(schema, columns, _one_for_each(y, count, f"{what} labels"), weights)
 
 
-def read_validation(valid: Any, like: Schema) -> Rows:
+def read_validation(valid: Any, names: Sequence[str] | None, like: Schema) -> Rows:
     if not isinstance(valid, tuple | list) or len(valid) not in (2, 3):
         raise BadUpdate("valid must be (x, y) or (x, y, weight)")
-    rows = read(valid[0], valid[1], valid[2] if len(valid) == 3 else None, "validation")
+    rows = read(valid[0], valid[1], valid[2] if len(valid) == 3 else None, names, "validation")
     if rows.schema.names != like.names:
         raise BadUpdate("the validation rows must have the training rows' columns, in the same order")
     for (name, own), (_, wanted) in zip(rows.schema.described(), like.described(), strict=True):
@@ -84,10 +84,24 @@ def read_validation(valid: Any, like: Schema) -> Rows:
     return rows
 
 
-def _read_frame(x: Any, what: str) -> tuple[Schema, list[Column]]:
-    names, categories, columns = tuple(map(str, x.columns)), {}, []
+def _names(own: list[Any], given: Sequence[str] | None, what: str) -> tuple[str, ...]:
+    """Nothing else tells a bank whose columns are in another order from one with other customers."""
+    is_numbered = own == list(range(len(own)))
+    if given is None and is_numbered and own:
+        raise BadUpdate(
+            f"the columns of the {what} rows have no names, so nothing would show it if another bank had "
+            "them in another order: pass feature_names=[...], or a DataFrame with named columns"
+        )
+    names = tuple(map(str, own if given is None else given))
+    if isinstance(given, str) or len(names) != len(own) or not (is_numbered or names == tuple(map(str, own))):
+        raise BadUpdate(f"feature_names must list the {len(own)} columns of the {what} rows, in their order")
     if len(set(names)) < len(names):
         raise BadUpdate(f"two columns of the {what} rows have the same name: rename one")
+    return names
+
+
+def _read_frame(x: Any, given: Sequence[str] | None, what: str) -> tuple[Schema, list[Column]]:
+    names, categories, columns = _names(list(x.columns), given, what), {}, []
     for i, (name, dtype) in enumerate(zip(names, x.dtypes, strict=True)):
         values = x.iloc[:, i]
         if dtype.name == "category":
@@ -102,10 +116,10 @@ def _read_frame(x: Any, what: str) -> tuple[Schema, list[Column]]:
                 f"column {name!r} has the type {dtype}: make it a number, or a pandas.CategoricalDtype "
                 "with the categories that all banks have agreed on"
             )
-    return Schema(names, True, categories), columns
+    return Schema(names, categories), columns
 
 
-def _read_array(x: Any, what: str) -> tuple[Schema, list[Column]]:
+def _read_array(x: Any, given: Sequence[str] | None, what: str) -> tuple[Schema, list[Column]]:
     # Another library's table would lose its names here, and they are what the banks compare.
     table: Any = np.ma.asarray(None if hasattr(x, "columns") or hasattr(x, "num_row") else x)
     if table.ndim != 2 or table.dtype.kind not in "biuf":
@@ -114,7 +128,7 @@ def _read_array(x: Any, what: str) -> tuple[Schema, list[Column]]:
             f"convert this {type(x).__name__}"
         )
     columns = [_plain(table[:, i].astype(np.float64).filled(np.nan)) for i in range(table.shape[1])]
-    return Schema(tuple(f"f{i}" for i in range(len(columns))), False, {}), columns
+    return Schema(_names(list(range(len(columns))), given, what), {}), columns
 
 
 def _plain(values: NDArray[Any]) -> Column:
