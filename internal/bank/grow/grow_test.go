@@ -44,6 +44,8 @@ func TestTheBestSplitKeepsTheRules(t *testing.T) {
 		"a rising slope":                 {column: Column{Slope: 1}, want: []byte{0, 0, 1, 1}},
 		"no child is heavy enough":       {rules: Rules{MinChildWeight: 5}},
 		"no gain is large enough":        {rules: Rules{Gamma: 19}},
+		"noise could give the gain":      {rules: Rules{Noise: 40}},
+		"the gain is above the noise":    {rules: Rules{Noise: 4}, want: []byte{0, 1, 1, 0}},
 		"one category against the rest": {
 			rules: Rules{MaxCatToOneHot: 4}, column: Column{IsCategory: 1}, want: []byte{0, 1, 0, 0},
 		},

@@ -21,6 +21,8 @@ func (t Total) minus(u Total) Total { return Total{t.G - u.G, t.H - u.H} }
 // Rules are XGBoost's parameters of the same names.
 type Rules struct {
 	Lambda, Alpha, Gamma, MinChildWeight, MaxCatToOneHot, MaxCatThreshold float64
+	// Noise is not XGBoost's. It is the variance that each slot's G is taken to have.
+	Noise float64
 }
 
 // Column describes one column's part of a histogram. The flags are 0 or 1.
@@ -145,7 +147,7 @@ func (s *Search) try(part Total, bins []int, turn, ofMissing byte) {
 	leftValue, leftScore := s.score(left)
 	rightValue, rightScore := s.score(right)
 	// Of splits that differ only by rounding, the first is kept.
-	gain := float64(float32(leftScore + rightScore - s.before))
+	gain := float64(float32(leftScore + rightScore - s.before - s.gainOfNoise(left, right, len(bins))))
 	if gain <= s.best.Gain || float64(s.Columns[s.column].Slope)*(rightValue-leftValue) < 0 {
 		return
 	}
@@ -157,6 +159,16 @@ func (s *Search) try(part Total, bins []int, turn, ofMissing byte) {
 		s.turns[bin] = turn
 	}
 	s.turns = append(s.turns, ofMissing)
+}
+
+// gainOfNoise is what a split that parts off so many bins would gain on average from the noise alone. Without
+// this handicap, light nodes are often split where the noise is loudest. See journal/boosted-trees.md.
+func (s *Search) gainOfNoise(left, right Total, bins int) float64 {
+	if s.Noise == 0 {
+		return 0
+	}
+	variance := s.Noise * float64(bins*(len(s.bins)+1-bins)) / float64(len(s.bins)+1)
+	return variance/(left.H+s.Lambda) + variance/(right.H+s.Lambda)
 }
 
 func (s *Search) value(t Total) float64 {

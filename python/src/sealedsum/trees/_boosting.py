@@ -25,8 +25,6 @@ from sealedsum.trees._tree import Tree
 
 HEADROOM = 4
 """If the gradients grow by more than this in a step, its sum is sent again in a coarser unit."""
-LEAST_ABOVE_NOISE = 16
-"""A child that is lighter than so many deviations of the noise would often be chosen for its noise."""
 SPARE = -1
 """The descent of the validation rows."""
 
@@ -205,12 +203,11 @@ class Trainer:
                 )
                 yield _Part(own[tree.leaves()], noise, tree.refit)
             return
-        least = max(model.start.plan.min_child_weight, LEAST_ABOVE_NOISE * noise[1])
         for tree in trees:
             if len(asked := tree.asked(depth)):
                 self._descend(tree, model.step)
                 own = self._kernel.histograms(self._descent(tree), len(tree.nodes), asked, tree.columns())
-                yield _Part(own, noise, partial(tree.split, depth, least, self._kernel))
+                yield _Part(own, noise, partial(tree.split, depth, noise, self._kernel))
 
     def _sum(self, sums: Sums, parts: list[_Part], sizes: Floats, scored: Floats | None) -> None:
         model = self.model

@@ -26,6 +26,10 @@ NODE = np.dtype(
     ]
 )
 Numbers = NDArray[np.intp]
+LEAST_ABOVE_NOISE = 16
+"""A child that is lighter than so many deviations of the noise would often be chosen for its noise."""
+HANDICAP = 4
+"""A split loses so many times the gain that the noise would give it on average. Less cost accuracy."""
 
 
 @dataclass(frozen=True)
@@ -37,10 +41,11 @@ class Plan:
     """Each row is a `grow.Column`: its slots, whether it has categories and missing values, and its slope."""
     min_child_weight: float
 
-    def rules(self, least_weight: float) -> Floats:
-        s = self.settings
+    def rules(self, noise: Floats) -> Floats:
+        """Returns the `grow.Rules` for totals whose g and h have so much noise."""
+        s, least_weight = self.settings, max(self.min_child_weight, LEAST_ABOVE_NOISE * noise[1])
         rules = s.reg_lambda, s.reg_alpha, s.gamma, least_weight, s.max_cat_to_onehot, s.max_cat_threshold
-        return np.array(rules, np.float64)
+        return np.array([*rules, HANDICAP * noise[0] ** 2], np.float64)
 
     def values(self, nodes: NDArray[Any]) -> Floats:
         """A total with noise may seem lighter than a child can be."""
@@ -93,7 +98,7 @@ class Tree:
         nodes = self.nodes[self.nodes["depth"] <= depth]
         return np.stack([nodes["left"], nodes["column"], nodes["turns"]], 1)
 
-    def split(self, depth: int, least_weight: float, kernel: Kernel, totals: Floats) -> None:
+    def split(self, depth: int, noise: Floats, kernel: Kernel, totals: Floats) -> None:
         """Takes the histograms of the nodes that were asked for, and adds a level."""
         plan, asked, columns = self.plan, self.asked(depth), self.columns()
         level = np.flatnonzero(self.nodes["depth"] == depth)
@@ -105,9 +110,7 @@ class Tree:
         if depth == 0:
             self.nodes["draft"] = self.nodes["value"]
         allowed, ranges = self._allowed(columns, depth, level), self.nodes["range"][level]
-        found, turns = kernel.splits(
-            plan.rules(least_weight), plan.columns[columns], ranges, histograms, allowed
-        )
+        found, turns = kernel.splits(plan.rules(noise), plan.columns[columns], ranges, histograms, allowed)
         has_gain = found["gain"] > 0
         self.parents = histograms[has_gain & (depth + 1 < plan.settings.max_depth)]
         self._add_children(level[has_gain], found[has_gain], columns[found["column"][has_gain]], turns)
