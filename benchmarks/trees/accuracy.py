@@ -46,7 +46,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--tables", nargs="+", choices=TABLES, default=TABLES)
     parser.add_argument("--seeds", type=int, nargs="+", default=[11, 12, 13])
-    parser.add_argument("--noise", type=float, default=0.75)
+    parser.add_argument("--noise", type=float, default=1)
     parser.add_argument("--scale-pos-weight", type=float, default=1)
     args = parser.parse_args()
     params = PARAMS | {"scale_pos_weight": args.scale_pos_weight}

@@ -60,7 +60,7 @@ def train(
     # because the difference of two such jobs' sums shows the histograms of a bank that is in only one. Turn
     # it on if the banks that come or go accept that. See journal/jobs-of-trees.md.
     other_members: bool = False,
-    noise: float = 0.75,
+    noise: float = 1,
     pipeline: bool = True,
     progress: Callable[[Progress], object] | bool = True,
     join_for: float = 60,

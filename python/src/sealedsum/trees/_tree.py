@@ -28,8 +28,8 @@ NODE = np.dtype(
 Numbers = NDArray[np.intp]
 LEAST_ABOVE_NOISE = 16
 """A child that is lighter than so many deviations of the noise would often be chosen for its noise."""
-HANDICAP = 4
-"""A split loses so many times the gain that the noise would give it on average. Less cost accuracy."""
+HANDICAP = 8
+"""A split loses so many times the gain that the noise would give it on average."""
 
 
 @dataclass(frozen=True)
