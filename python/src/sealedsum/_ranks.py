@@ -1,10 +1,12 @@
 """The processes of one bank under DDP or FSDP2. The first talks to the cluster for all of them."""
 
 import gc
+import itertools
+import math
 import sys
 import time
 from collections import Counter
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import Any
 
 import torch
@@ -119,10 +121,11 @@ class Ranks:
         keys = [f"sealedsum/{self._ranks}/{_meetings[self._ranks]}/{rank}" for rank in self._ranks]
         self._store.set(keys[self._ranks.index(dist.get_rank())], "here")
         if self.leads:
-            self._await_the_others(lambda: self._store.check(keys[1:]))
+            self._await(keys[1:], "the other ranks have", self._patience_s)
             self._send(True, message := call())
         else:
-            self._await_the_first(lambda: self._store.check(keys[:1]))
+            # The first often has work of its own. Once it has come, it is awaited for as long as it lives.
+            self._await(keys[:1], "the first rank has", math.inf if self._has_met else 2 * self._patience_s)
             is_last, message = self._receive()
             while not is_last:
                 obey(message)
@@ -146,47 +149,31 @@ class Ranks:
         dist.broadcast_object_list([is_last, message], self._ranks[0], self._group)
 
     def _receive(self) -> list[Any]:
-        pause_s = LONGEST_PAUSE_S / 128
+        pauses = _pauses()
         while (
             not self._store.check([self._counter])
             or int(self._store.get(self._counter)) <= _messages[self._ranks]
         ):
-            time.sleep(pause_s)
-            pause_s = min(2 * pause_s, LONGEST_PAUSE_S)
+            time.sleep(next(pauses))
         _messages[self._ranks] += 1
         received = [None, None]
         dist.broadcast_object_list(received, self._ranks[0], self._group)
         return received
 
-    def _await_the_first(self, has_come: Callable[[], bool]) -> None:
-        """The first rank often has work of its own, such as an evaluation, so it is given longer.
-
-        Once it has come to one meeting of this object, it is awaited for as long as it lives.
-        """
-        began, warn_at_s, pause_s = time.monotonic(), FIRST_MEETING_S, LONGEST_PAUSE_S / 128
-        while not has_come():
+    def _await(self, keys: list[str], who: str, patience_s: float) -> None:
+        began, warn_at_s, pauses = time.monotonic(), FIRST_MEETING_S, _pauses()
+        while not self._store.check(keys):
             waited_s = time.monotonic() - began
-            if waited_s > 2 * self._patience_s and not self._has_met:
+            if waited_s > patience_s:
                 raise BadRequest(
-                    f"the first rank has not made this call in {2 * self._patience_s} s: {EVERY_RANK}. "
-                    "If it is only slow, call torch.distributed.barrier() first"
+                    f"{who} not made this call in {patience_s} s: {EVERY_RANK}. "
+                    "If that is only slowness, call torch.distributed.barrier() first"
                 )
             if waited_s > warn_at_s:
-                log.warning("rank %d is waiting for the first: %s", dist.get_rank(), EVERY_RANK)
+                log.warning("rank %d is waiting, since %s not come: %s", dist.get_rank(), who, EVERY_RANK)
                 warn_at_s += LATER_MEETING_S
-            time.sleep(pause_s)
-            pause_s = min(2 * pause_s, LONGEST_PAUSE_S)
+            time.sleep(next(pauses))
 
-    def _await_the_others(self, have_come: Callable[[], bool]) -> None:
-        began, has_warned = time.monotonic(), False
-        while not have_come():
-            waited_s = time.monotonic() - began
-            if waited_s > self._patience_s:
-                raise BadRequest(
-                    f"the other ranks have not made this call in {self._patience_s} s: {EVERY_RANK}. "
-                    "If they are only slow, call torch.distributed.barrier() first"
-                )
-            if waited_s > FIRST_MEETING_S and not has_warned:
-                log.warning("the first rank is waiting for the others: %s", EVERY_RANK)
-                has_warned = True
-            time.sleep(0.02)
+
+def _pauses() -> Iterator[float]:
+    return (LONGEST_PAUSE_S / 2 ** max(7 - count, 0) for count in itertools.count())
