@@ -131,6 +131,16 @@ def extra_state_holders(module: Any) -> dict[str, Any]:
     return {name: owner for name, _, owner in _state_of(module) if has_a_loader(name, owner)}
 
 
+def unsaved_buffers(module: Any) -> dict[str, Any]:
+    """Returns those that `state_dict` leaves out."""
+    return {
+        _tensors.plain_name(f"{prefix}.{name}".lstrip(".")): buffer
+        for prefix, part in (module.named_modules() if module is not None else ())
+        for name, buffer in part.named_buffers(recurse=False)
+        if name in getattr(part, "_non_persistent_buffers_set", ())
+    }
+
+
 def entries(module: Any) -> Iterator[tuple[str, Any, Any]]:
     """Yields the plain name of each tensor of a `torch.nn.Module`, the tensor, and the module that has it."""
     torch = sys.modules["torch"]

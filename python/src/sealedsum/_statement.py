@@ -109,6 +109,14 @@ def _may_be_drawn(tensor: Any) -> bool:
     return is_matrix and math.prod(_values.extent(tensor.detach())) < 0
 
 
+def is_like_noise(tensor: Any) -> bool:
+    """Is false for a table of sines, whose rows resemble each other. Banks may differ in its length."""
+    if not _may_be_drawn(tensor):
+        return False
+    signs = np.signbit(_values.whole(tensor)).squeeze()
+    return bool((signs[1:] == signs[:-1]).mean() < 0.7)
+
+
 def signs_of(buffers: Tensors) -> dict[str, str]:
     """Only the signs count, since another processor may compute a table with other last bits."""
     signs = {name: np.packbits(np.signbit(_values.whole(one))) for name, one in buffers.items()}

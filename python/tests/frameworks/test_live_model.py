@@ -351,12 +351,15 @@ def test_honest_steps_that_land_where_the_bank_was_pass(pair: list[Bank], kind: 
         np.testing.assert_allclose(model.base.weight.detach(), 0.625, atol=1e-3)
 
 
-def test_a_private_projection_must_be_the_founders_unless_it_is_personal_or_changes() -> None:
+@pytest.mark.parametrize("is_saved", [True, False])
+def test_a_private_projection_must_be_the_founders_unless_it_is_personal_or_changes(is_saved: bool) -> None:
     def projected(seed: int) -> Any:
         model = make()
         torch.manual_seed(seed)
         for name, shape in ("projection", (4, 4)), ("queue", (4, 4)), ("own", (4, 4)), ("mean", (1, 4)):
-            model.register_buffer(name, torch.randn(shape))
+            model.register_buffer(name, torch.randn(shape), persistent=is_saved)
+        angles = torch.outer(torch.arange(64.0 + seed), torch.logspace(0, -3, 8))
+        model.register_buffer("sines", angles.sin(), persistent=False)
         return model
 
     def train_once(model: Any) -> int:
