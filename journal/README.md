@@ -198,7 +198,7 @@ Entries are not updated when later work changes a figure or [a word](places.md#o
 | [what-a-file-cannot-say](what-a-file-cannot-say.md) | failures in which two banks mean different things by the same call, and the options for each |
 | [named-base](named-base.md) | what protects an update whose caller gave no `--after` |
 | [real-files-attack](real-files-attack.md) | an attack on those two, and how to remove noise without passing the tolerance |
-| [limits-of-training](limits-of-training.md) | the last wrong answers in training: four fixes, two limits and two open cases |
+| [limits-of-training](limits-of-training.md) | the last wrong answers in training: the fixes, and the limits that stay |
 | [declining-a-base](declining-a-base.md) | how a training loop judges a new base, and obeys a revert |
 | [resident-client](resident-client.md) | one process for each bank in Python, and what a small sum in a large model costs |
 | [python-package](python-package.md) | the package and its integrations |

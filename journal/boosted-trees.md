@@ -87,6 +87,55 @@ No mean is more than 0.005 below pooled XGBoost's, against the target of 0.01. O
 The tables were run twice, since the default noise was then [raised for privacy](what-histograms-show.md) from 0.5 to 0.75.
 With 0.5 the means were 0.6314, 0.3375, 0.1004, 0.2754 and 0.3978, and the worst seed was 0.0125 below.
 
+## A handicap for noisy splits
+
+That seed was no accident. Over seven seeds of the marketing calls, with three banks, the gap was -0.007 on average. It was
+-0.003 without the noise, and -0.001 without the floor on a child's weight too. With 256 bins it was -0.013, which pointed to
+the cause. A split adds up the noise of all the bins on one side, so in a light node the best gain is often the loudest noise,
+and most often in the middle of a column. XGBoost itself moves by up to 0.006 between 255 bins and 256.
+
+With k of n slots on one side, that side's g has a variance of σ²k(n − k)/n. A split now loses a multiple of the gain that this
+gives on average. These are gaps to pooled XGBoost on seeds 11 to 18 of the marketing calls, at one bank with the noise of ten:
+
+| noise | multiple | mean | worst |
+| --- | --: | --: | --: |
+| 0.75 | 0 | -0.0056 | -0.0130 |
+| 0.75 | 1 | -0.0044 | -0.0124 |
+| 0.75 | 2 | -0.0046 | -0.0078 |
+| 0.75 | 4 | -0.0005 | -0.0034 |
+| 0.75 | 8 | -0.0004 | -0.0049 |
+| 1 | 4 | -0.0043 | -0.0100 |
+| **1** | **8** | -0.0017 | -0.0074 |
+
+The multiple is above 1 since the best of many splits is taken, and since a histogram that comes by subtraction has the noise
+of several. Lowering the floor from 16 deviations to 12 changed nothing. Part of the gain was then spent on
+[more noise](what-histograms-show.md), which the attacks turned out to need.
+
+Seeds 31 to 35 were then run once, with ten banks and nothing changed afterwards. They are new splits of the same public tables, and new generated payments:
+
+| rows | SealedSum | pooled | gaps to pooled |
+| --- | --- | --- | --- |
+| marketing | 0.6298 | 0.6336 | +0.0042, -0.0071, +0.0020, -0.0083, -0.0096 |
+| applications | 0.3401 | 0.3361 | +0.0007, +0.0013, +0.0071, +0.0050, +0.0062 |
+| churn | 0.0969 | 0.0873 | +0.0019, +0.0135, +0.0070, +0.0164, +0.0093 |
+| payments | 0.2880 | 0.2922 | -0.0054, -0.0016, -0.0027, -0.0050, -0.0068 |
+| credit | 0.3976 | 0.3914 | +0.0051, +0.0086, +0.0046, +0.0029, +0.0094 |
+
+All 25 are within the target, the worst only just. That is no bound: seeds 21 to 25, with a noise of 0.75 and a multiple of 4,
+had one run of the payments 0.018 below, beside four that were within 0.006.
+
+On scikit-learn's generated data, with three seeds at one bank, the means are these. The scores are R² for the first two.
+
+| rows | XGBoost | before | now |
+| --- | --- | --- | --- |
+| regression, 3,000 | 0.919 | 0.930 | 0.930 |
+| Friedman's, 20,000 | 0.950 | 0.950 | 0.950 |
+| 10% positive, 3,000 | 0.925 | 0.908 | 0.905 |
+| 2% positive, 30,000 | 0.707 | 0.699 | 0.699 |
+| the same with `scale_pos_weight=40` | 0.670 | 0.633 | 0.627 |
+
+**So a few thousand rows, and heavy class weights, still miss the target**, by the [price of the floor and the noise](what-histograms-show.md#what-it-costs).
+
 ## Speed
 
 These are from an idle machine of 32 cores, by `benchmarks/trees/speed.py`, with 240,000 rows of 30 columns, a depth of 6

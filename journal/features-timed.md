@@ -38,6 +38,11 @@ The statistics were timed only through Python, and backups only through the comm
 
 No interface is far behind another: Python and the command add 0.02 to 0.3 s to Go.
 
-The widest gap is the first submission of differences, at twice that of whole weights. It is paid once. In `benchmarks/kinds.py`, the second round's took 0.47 s against 0.45, and the fetch 0.41 against 0.46.
+The widest gap is the first submission of differences, at twice that of whole weights. That is the trial cluster's convenience: the bank first downloads the initial weights from the nodes.
+In a real federation it gives them with `sealedsum base`. With 23 million parameters, the command then took 0.70 s of processor time for its first submission and 0.76 s for its second, against 0.61 to 0.68 s for whole weights.
+Without `base` the first took 1.33 s, and `base` itself 0.30 s. These are single runs.
 
-The next is a backup with nothing new, which takes four fifths as long as the first. Neither was profiled or changed, since [ten thousand banks](a-crowd-that-waits.md) were much further from their target.
+The next is a backup with nothing new, which takes four fifths as long as the first. It downloads nothing, and on one machine the download is the smaller part.
+The rest is the check that the backup is whole: every file is read and hashed to see whether it must be fetched again, and then once more for the audit, which also shrinks each sum.
+For 355 MB that took 1.5 s of processor time, against 1.8 s for the first backup. The profile is flat, with 13% for hashing at its top. By that, one reading in place of two would save under a quarter.
+To trust an earlier audit would save nearly all, and would call a backup whole that has rotted since. Neither was changed.

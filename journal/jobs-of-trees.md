@@ -17,7 +17,7 @@ the roster and the quorum are just those banks.
 | --- | --- |
 | Keep `among`, so that a job is always the whole roster | Nobody can stay out without an operator. |
 | Banks that stay out send zeros | They must stay up for the whole job, so it is no way of staying out. |
-| Nodes close a round once all the banks of its `among` are in | This is the fast answer, and the next step. It changes who may close a round early, which witnesses, holders and the audit all check. There was no time to have that attacked. |
+| Nodes close a round once all the banks of its `among` are in | `among` is a condition for the sum, which holders and the audit check too, and a late member would break it. Only the early close was [added later](#closing-once-the-members-are-in), beside the masks. |
 | Keep every total at the bank, and replay them after a restart | The prototype did. It is 1 MB for each tree, the restarted bank must still find its last total before that expires, and a lost folder ends the job. |
 | **Masks between the members, and a roll call** | Chosen. It needs nothing from the nodes. |
 
@@ -47,6 +47,27 @@ trees and five rounds.
 **The farewell.** A member that crashed before it saved the last step would need the others, who would have left. So all
 stay for one more round. A bank that crashes in that round reads it again.
 
+## Closing once the members are in
+
+A job that lacked one bank of the roster waited for the deadline in every round, which is a minute for each tree by default.
+Each member now signs the note `job of HASH`, with the hash of the members' names. A round closes once a quorum of banks have
+each named just that set. With a deadline of a day, four banks on the roster and three in the job, a test's job of two
+trees now takes under 5 s with the cluster's start.
+
+| where the members are named | verdict |
+| --- | --- |
+| In the signed question | A member that restarts says hello, which is another question. That round and the next would wait. |
+| In a new field of the claim | Sound, but it changes the receipt's encoding, and the holders' and the audit's readers. |
+| **In the note** | It is signed, witnesses have it, and a manifest stores a run of equal notes once. Nothing else had to learn of it. |
+
+A quorum can now close a round on a bank outside it, and the guarantees said that no round closes early unless all are in.
+So this holds only where the operator has signed `for_jobs`, which founding sets for the layout of trees, and nothing
+changes later. No model of an earlier release has it. The close waits until nothing is pending, so it never needs the
+state *closing*, whose proof is still two nodes' word on the deadline.
+
+A hello that always closed early would never let in a bank of another job, which would then spoil every round of cards.
+So a hello names the members only if the last round that this bank saw had no stranger.
+
 ## What went wrong
 
 - A bank that waited for an absent partner said hello for ever, and so mixed every round of a job that did not need it.
@@ -59,8 +80,8 @@ stay for one more round. A bank that crashes in that round reads it again.
 
 ## What stands in the way
 
-- **A job without the whole roster waits for the model's deadline in every round.** With `--deadline 1s` that is a second
-  for each tree, and with the default of a minute it is unusable. The log says so. The third option above removes it.
+- A job with no `members=` waits for the deadline in its first hellos, and so does a hello after a stranger has called.
+- With several groups of banks, no node need have all the receipts, so a round that lacks a bank still waits for the deadline.
 - A hello must have all members in one round, so the deadline must be longer than a fetch and an upload.
 - One model runs one job at a time. Two jobs could share a round if each had its own part of the cells.
 - Two jobs with different members can still be subtracted from each other. A bank refuses the second if its labels are

@@ -12,6 +12,8 @@ If not, there is something to look at, and so a fix. If they do, no code can be 
 | Initial weights are written through `.data` between `SharedBase` and `catch_up` | The values. PyTorch's count of writes misses them | The first `catch_up` reads the start again, unless the model shows training |
 | Initial weights are loaded after `catch_up`, or the program puts its own copy back before it trains | The weights change before any gradient exists | A hook samples them at the first gradient, and then removes itself. See below |
 | A private buffer is another random projection | The founder has the right one | The founder records the signs of each private buffer that is a matrix of both signs. A bank compares those that its training leaves unchanged |
+| A random projection is in a buffer that `state_dict()` leaves out | The live model still lists it | `SharedBase` compares it like any other, if under 70% of its signs equal those of the row before. Tables of sines are usually kept so, and banks may compute them to other lengths |
+| Two banks give trees plain arrays, with their columns in different orders | Nothing in the values: it looks like other customers | So an array without `feature_names` is refused. To compare each column's distribution would show a bank's rows, and refuse banks that rightly differ |
 | An adapter's folder names other frozen weights by a path | The weights are on that machine | The command compares the first 1,024 values of each matrix there |
 
 **The first gradient.** In round 1 an update is refused if over half of the sampled values had changed by then, and the trained weights are nearer to those than to the start.
@@ -38,7 +40,7 @@ A queue of random vectors looks like a projection at founding, which is why a bu
 | A program with no gradients, or a script in Flower or FLARE, puts other weights in place of those that it was given | Training that ends at the same values | |
 | A constant looks like trained weights, and takes noise | A tensor that training moves by less than the noise | |
 | Adapters lie on two releases with one name, or on a folder that is on another machine | The same folders, on one release | |
-| Banks differ in a random private vector, or in a buffer that `state_dict()` leaves out | Each bank's own mean of its features | |
+| Banks differ in a random private vector | Each bank's own mean of its features | |
 
 The last four have no test of their own, since the product is given the same values in both runs. A heuristic for 202 [existed](bugs/202-a-transposed-tie.md#tensors-that-move-as-one), and it did refuse the right run.
 
@@ -60,6 +62,10 @@ They are added to six bytes of the keyed hash of the signs, so nodes see only th
 The mean can never refuse a common start. Nor can the sums with up to 15 tensors, and with more it would take many constant tensors that all round as badly as they can.
 
 What still passes has every sign in common, and sizes within the tolerance. With 300 tensors, a single one must differ by about half to be seen. A pinned digest or `initial=` is exact.
+
+The second option was looked at again, to stand beside the sizes. It fits the tag, in the bytes that different types leave unused.
+But it refuses a bank that has made float16 from a file of bfloat16, beside one that has the float32 release, and that refusal comes after round 1 and ends the model.
+It would catch only a start with every sign in common, which no other seed and hardly any fine-tuning has. So it was not built.
 
 ## A copy that comes back within a step
 

@@ -49,8 +49,29 @@ A profile then showed a cost that Go's banks paid too. Each fetch parsed every k
 
 ## The length of the source
 
-The package's older files were to become shorter, and have grown by about 250 lines, beside 400 in four new ones. Nearly every branch that is left has a test for a bug behind it.
-Three parts repeat what the command does, and could move there: the reader of folders in `_initial.py`, the clipping in `_ranges.py`, and the messages in `_progress.py`. That would save about 150 lines, and add some in Go.
+Without the trees, the source was to become shorter than the 10,569 lines of commit c092c165. **It has 11,775.** This is where the difference is:
+
+| what | lines |
+| --- | --: |
+| The guessing at banks that was deleted: `_lockstep`, `_signs`, and parts of `_untrained`, `_tensors`, `_initial`, `_backbone` and `_sharing` | -305 |
+| The founder's statement: `_statement` and `_roles` | +156 |
+| Optimizers and programs that put their own weights back: `_optimizers`, `_first_steps` and `_live` | +356 |
+| Load hooks, extra state and a newcomer's statistics: `_loading` and `_storable` | +148 |
+| The loss's real reduction: `_reduction` and `_gradients` | +123 |
+| Declining a base, and reverts: `_judge`, `_follower`, `_earlier_heads`, `_head` and `_unmoved` | +363 |
+| Splitting `Member` into `_standing` and `_limits`, with `_moves` and `_norm` | +91 |
+| The resident client: `_resident` and `_command` | +64 |
+| New arguments, records and errors of the public interface, and all else | +210 |
+
+A search for dead code found none. No code is there only for old programs, and two branches read old checkpoints. What Go also has is this:
+
+| in Python | lines | why it stays |
+| --- | --: | --- |
+| The reader of folders in `_initial.py` | 40 | It takes any subfolder that a tensor names, and the command only those in `modules.json`. Programs rely on that |
+| The checks of the bound in `_limits.py` | 35 | They come before the head is saved, so that diverged training cannot replace it |
+| The message about the queue in `_progress.py` | 22 | It goes to the program's log if progress is off |
+
+So the target could be met only by deleting checks that each have a test of a wrong model behind them.
 
 ## A small sum in a large model
 
@@ -61,6 +82,23 @@ This is not done. With one bank on a busy machine, a sum of two numbers cost thi
 | 16,000 | 10 ms | 50 ms | 187 ms | 0.28 s |
 | 1,000,000 | 107 ms | 232 ms | 609 ms | 0.95 s |
 
+After the main path was rebuilt, 20 sums in a row on one core of a busy machine gave these means:
+
+| cells of the model | Python | the client | three nodes | the sum took |
+| --: | --: | --: | --: | --: |
+| 16,000 | 6 ms | 16 ms | 78 ms | 0.10 s |
+| 150,000 | 15 ms | 31 ms | 119 ms | 0.17 s |
+| 1,000,000 | 54 ms | 103 ms | 312 ms | 0.47 s |
+
 Most of it is at the nodes, which store, fold and sign every ciphertext of the layout. Python's part is the noise in the unused cells, which must stay the same bytes, or a repeated call would not be known again.
 The fix is a round that covers only the first ciphertexts. Each bank already signs its question, so the length can be signed with that, and banks that differ would get no totals. It changes claims, folds and manifests.
 Until then, keep small sums in a small model.
+
+These designs were worked through against the code later, and none was built:
+
+| design | what stands in its way |
+| --- | --- |
+| Each bank sends only its first ciphertexts, and the rest count as zeros. This is the right one | A piece's size, a shard's span and the placement all follow from the round's record, which is fixed before any bank has asked. Ingest, folds, checkpoints, results, downloads, backups and the audit would each need a length. Every shard would still need its acks and vouchers |
+| The first claim narrows the open round | Nodes keep state by a round's number, and take its key and shards never to change. One bank could also shut out every longer question |
+| Each round's banks sign the length of the next | The nodes' part is small, since rounds may already differ in shape. But a long sum then needs a round to announce it, so `Statistics.round` no longer counts calls, and `submit` of a whole layout fails after a short sum. Witnesses would have to check each opening against the manifest before it, or one node could keep the rounds short |
+| A small model beside each large one | Banks that ask questions of different lengths would wait in two models, where they now get `MixedQuestions`. Each change of the roster or the quorum would have to be made twice |

@@ -35,7 +35,18 @@ That was the default, as `noise=0.5`, until the attacks were given longer jobs:
 | **0.75** | 100, and 500 | **0, 0** | **0, 0** | **0, 0** | **0, 0** |
 | 1 | 100 | 0, 0 | 0, 0 | 0, 0 | 0, 0 |
 
-So the default is 0.75, which cost no accuracy on [five tables](boosted-trees.md#accuracy-on-rows-that-nothing-was-tuned-to).
+So the default became 0.75. **Those zeros were partly luck, since they are from one seed.** A change to the choice of splits made
+the test find one row, and more seeds then showed that the trainer had been as exposed before it. These are the rows of which
+the second attack found so many columns, in 24 jobs of 50 trees: eight seeds each of rare fraud, weighted fraud and regression.
+
+| noise | [handicap](boosted-trees.md#a-handicap-for-noisy-splits) | 7 columns | 8 | 9 | 10 or more |
+| --- | --: | --: | --: | --: | --: |
+| 0.75 | 0 | 499 | 67 | 7 | 3 |
+| 0.75 | 4 | 510 | 84 | 9 | 1 |
+| 1 | 4 | 254 | 22 | 2 | 0 |
+| **1** | **8** | 251 | 22 | 1 | 0 |
+
+The default is now 1. Each further column is about a tenth as likely, so a row in a few hundred such jobs is still to be expected.
 
 Any noise ends the first attack. Only a bound on each row, relative to the noise, ends the second.
 

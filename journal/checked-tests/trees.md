@@ -12,3 +12,10 @@ The old tests were of `boost` in `examples/trees`, which `sealedsum.trees.train`
 
 A model that wrote none of these changes has read them. The first two rows are as strict as before, in other measures.
 **The third has lost a check, and so has the product:** banks whose bare arrays have their columns in different orders now train a wrong model with no refusal. The old example refused that case.
+
+## Names for an array's columns, and rounds that close early
+
+These have not been checked by anybody else yet. No assertion was changed, and no test was removed.
+
+- `train_together` in `played_cluster.py`, and `train` in `test_trees.py`, now pass `feature_names`, since an array without them is refused.
+- The played cluster closes a round once a job's members are in, as the real one now does.
