@@ -4,7 +4,7 @@
 
 Run it in a built checkout. The cases whose names match a pattern run side by side, each on its own cores.
 A line gives the 99th percentiles of the added wait in a healthy round, in the struck one and in the next,
-then the struck round's receipt wait, and its nodes' processor time against the healthy round's.
+then the struck round's receipt wait, and its nodes' processor time against a healthy round's.
 """
 
 import argparse
@@ -36,6 +36,8 @@ QUICK_FAULTS = {
     "slow-disk": 'action = "slow-disk"\ntarget = "same-shard"',
     "starve": 'action = "starve"\ncpu_share = 0.03\ntarget = "same-shard"',
 }
+# In a round with a fault the bench keeps asking for the status, which costs a quick round much processor time.
+HARMLESS = 'at = "close"\naction = "slow-link"\nlink_mb_s = 10000\ntarget = "leader"\nfor_s = 0.01'
 
 
 def variant(name: str, rounds: int, fault: str, struck: int) -> str:
@@ -50,7 +52,8 @@ def cases() -> dict[str, str]:
     made = {}
     for moment, at in MOMENTS.items():
         for name, fault in QUICK_FAULTS.items():
-            made[f"quick/{name}/{moment}"] = variant("quick-rounds", 8, f'at = "{at}"\n{fault}', 6)
+            workload = variant("quick-rounds", 8, f'at = "{at}"\n{fault}', 6)
+            made[f"quick/{name}/{moment}"] = f"{workload}\n[[fault]]\n{HARMLESS}\nrounds = [4]\n"
         for name in ("brief-rate", "one-machine", "nearly-full"):
             fault = f'at = "{at}"\naction = "kill"\ntarget = "busiest"\nfor_s = 15'
             made[f"{name}/kill/{moment}"] = variant(name, 3, fault, 2)
@@ -58,10 +61,11 @@ def cases() -> dict[str, str]:
 
 
 def describe(report: dict[str, Any]) -> str:
-    rounds, struck = report["rounds"], report["faults"][0]["round"] - 1
+    rounds, faulty = report["rounds"], sorted(fault["round"] - 1 for fault in report["faults"])
+    struck = faulty[-1]
     healthy, hit, following = rounds[struck - 1 : struck + 2]
     waits = " ".join(f"{r['added_wait_s']['p99']:.2f}" for r in (healthy, hit, following))
-    cost = hit["node_cpu_s"] / healthy["node_cpu_s"]
+    cost = hit["node_cpu_s"] / rounds[faulty[0] if len(faulty) > 1 else struck - 1]["node_cpu_s"]
     left_out = sum(len(r["left_out"] or ()) for r in rounds)
     trouble = [f"{left_out} left out"] * bool(left_out) + report["violations"][:1]
     return f"{waits} receipt {hit['receipt_wait_s']['p99']:.2f} cpu {cost:.2f} {'; '.join(trouble)}".rstrip()

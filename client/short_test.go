@@ -176,3 +176,46 @@ func TestABankWhoseLinkHasBecomeSlowSendsItsUpdateOnlyOnce(t *testing.T) {
 		<-link
 	})
 }
+
+// The node answers pings, as one behind a lossy link does.
+func TestInAShortRoundALateQuestionAboutTheDisksGetsASecond(t *testing.T) {
+	withResidents(t, func(r *residents) {
+		var stalled sync.Map
+		r.interceptOnly(func(e *exchange) {
+			step := stepOf(e)
+			if e.deliver(); !isOfFirstBank(e) || step != "commit" && step != "copies" {
+				return
+			}
+			if _, isSecond := stalled.LoadOrStore(step, true); !isSecond {
+				clock.Sleep(e.Context(), time.Hour) // The answer to a second commit says nothing of the disks.
+			}
+		})
+		submit, _ := r.playAll()
+		if _, hasAsked := stalled.Load("copies"); !hasAsked || submit > 2*time.Second {
+			r.Errorf("the submit took %s, and the bank asked about the disks: %v", submit, hasAsked)
+		}
+	})
+}
+
+func TestAPieceThatIsNoLongerNeededSoonFreesItsLink(t *testing.T) {
+	withResidents(t, func(r *residents) {
+		var once sync.Once
+		lasted := make(chan time.Duration, 1)
+		r.interceptOnly(func(e *exchange) {
+			isStalled, began := false, time.Now()
+			if isOfFirstBank(e) && stepOf(e) == "piece" {
+				once.Do(func() { isStalled = true })
+			}
+			if !isStalled {
+				e.deliver()
+				return
+			}
+			clock.Sleep(e.Context(), time.Hour)
+			lasted <- time.Since(began)
+		})
+		r.playAll()
+		if took := <-lasted; took > time.Second {
+			r.Errorf("the third piece was under way for %s", took)
+		}
+	})
+}

@@ -247,7 +247,7 @@ func (w *waiter) fetchManifest(ctx context.Context, n round.Number, detail recor
 				awaitRest()
 			}
 			if from == carrier {
-				w.shard = answer.shard
+				w.shard, p.lingers = answer.shard, questionLingers
 			}
 		case w.shownBy == 0:
 			if answer.wasOutage && denials == 0 && refusal.Is(err, refusal.NotPublished) {
@@ -270,6 +270,9 @@ func (w *waiter) fetchManifest(ctx context.Context, n round.Number, detail recor
 	if awaitRest = func() {}; width > 1 {
 		awaitRest = p.awaitStragglers(w.nodes.isHealthy)
 		p.nodes = func() []round.NodeName { return w.nodes.spread(w.nodes.names()) }
+	}
+	if carrier != "" {
+		p.lingers = fileLingers
 	}
 	if err := p.runAndRetry(ctx, nil); err != nil && w.shownBy == 0 {
 		return err

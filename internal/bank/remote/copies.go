@@ -85,13 +85,9 @@ func (c *Cluster) awaitDisks(
 func (w *diskWait) ask(ctx context.Context, name round.NodeName) error {
 	q := api.CopiesQuestion{Digest: w.receipt.Digest, Challenge: w.newChallenge()}
 	collect := func(ctx context.Context, node Node) (*api.Copies, error) { return node.Copies(ctx, w.receipt.Round, q) }
-	var copies *api.Copies
-	_, err := w.try(ctx, name, w.retry, func(node Node) (err error) {
-		limited, cancel := context.WithTimeout(ctx, timing.Stall)
-		defer cancel()
-		copies, err = collect(limited, node)
-		return err
-	})
+	limited, cancel := context.WithTimeout(ctx, timing.Stall)
+	defer cancel()
+	copies, name, err := w.collectAt(limited, name, collect)
 	if refusal.Is(err, refusal.NotHeld, refusal.Forbidden) {
 		w.deny[name] = true
 	}
@@ -114,6 +110,27 @@ func (w *diskWait) ask(ctx context.Context, name round.NodeName) error {
 	w.stands = fmt.Errorf("%d of %d shards are safe, and %s waits for %q",
 		safe, shards, name, copies.Awaits[:min(len(copies.Awaits), refusal.MaxOthers)])
 	return w.stands
+}
+
+// collectAt returns a node's answer. In a short round, that may be one in another zone, if the first is late.
+func (w *diskWait) collectAt(
+	ctx context.Context, name round.NodeName, collect func(context.Context, Node) (*api.Copies, error),
+) (copies *api.Copies, from round.NodeName, err error) {
+	others := w.nodes.spread(slices.Insert(slices.DeleteFunc(w.nodes.names(), func(other round.NodeName) bool {
+		return other == name || !w.nodes.isHealthy(other)
+	}), 0, name))
+	if within := w.within(&w.paces.commit, 0); within > 0 && len(others) > 1 {
+		q := question[*api.Copies]{ask: collect, within: max(within, askAnotherAfter), nodes: others[:2]}
+		if copies, from, err = q.first(ctx, w.Cluster); !isFinal(err) {
+			w.retry.note(name, 0, err)
+		}
+		return copies, from, err
+	}
+	_, err = w.try(ctx, name, w.retry, func(node Node) (err error) {
+		copies, err = collect(ctx, node)
+		return err
+	})
+	return copies, name, err
 }
 
 // addsUp is for cuts that leave no one node in reach of both the bank and all replicas. Answers from several calls

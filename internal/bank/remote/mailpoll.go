@@ -82,7 +82,7 @@ func (c *Cluster) agreeOnMail(ctx context.Context, q *mailQuery) (round.KeyID, e
 		return a, cmp.Or(expiryOf(name, err), err)
 	}
 	p.poll = newPoll(c, ask, nil, func() int { return p.width })
-	p.AtOnce, p.leavesNothing, p.Take, p.Pause, p.TimeLeft = mailNodes, true, p.take, p.pause, p.timeLeft
+	p.AtOnce, p.lingers, p.Take, p.Pause, p.TimeLeft = mailNodes, 0, p.take, p.pause, p.timeLeft
 	p.Order = func() iter.Seq[round.NodeName] { return p.draw }
 	if p.run(ctx) == nil {
 		p.settle(ctx, p.key)

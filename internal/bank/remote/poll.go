@@ -35,8 +35,8 @@ type poll[T any] struct {
 	mostInPass int
 	// takesTwo has the refusals that count only from a second node.
 	takesTwo []refusal.Code
-	// leavesNothing has the calls that were not needed end with the poll.
-	leavesNothing bool
+	// lingers is how long the calls that were not needed go on after the poll.
+	lingers time.Duration
 	// awaited has the nodes that have been asked and have not answered, and is true of those that are late.
 	awaited map[round.NodeName]bool
 
@@ -56,7 +56,7 @@ func newPoll[T any](
 	take func(from round.NodeName, answer T, refused error), lacking func() int,
 ) *poll[T] {
 	p := &poll[T]{
-		cluster: c, retry: c.backoff(), nodes: c.nodes.names, awaited: map[round.NodeName]bool{},
+		cluster: c, retry: c.backoff(), nodes: c.nodes.names, lingers: questionLingers, awaited: map[round.NodeName]bool{},
 		tried: map[round.NodeName]bool{}, refusedBy: map[refusal.Code]round.NodeName{},
 	}
 	p.Lacking, p.Order = lacking, func() iter.Seq[round.NodeName] { return p.order }
@@ -145,8 +145,8 @@ func (p *poll[T]) run(ctx context.Context) error {
 	p.calls, cancel = context.WithCancel(context.WithoutCancel(ctx))
 	stop := context.AfterFunc(ctx, cancel)
 	err := p.Run(ctx)
-	if stop(); err == nil && len(p.awaited) > 0 && !p.leavesNothing {
-		p.cluster.leave(cancel)
+	if stop(); err == nil && len(p.awaited) > 0 && p.lingers > 0 {
+		p.cluster.leave(cancel, p.lingers)
 	} else {
 		cancel()
 	}
@@ -202,7 +202,7 @@ func (q question[T]) first(ctx context.Context, c *Cluster) (answer T, from roun
 	p := newPoll(c, ask, func(name round.NodeName, value T, err error) {
 		answer, from, refused, lacking = value, name, err, 0
 	}, func() int { return lacking })
-	p.takesTwo, p.mostInPass, p.leavesNothing = q.takesTwo, triesPerPause, len(q.nodes) > 0
+	p.takesTwo, p.mostInPass = q.takesTwo, triesPerPause
 	if q.within != 0 {
 		timeLeft := p.overlap(q.within).TimeLeft
 		p.AtOnce, p.TimeLeft = 2, func(name round.NodeName, waited time.Duration) time.Duration {
@@ -220,8 +220,10 @@ func (q question[T]) first(ctx context.Context, c *Cluster) (answer T, from roun
 	if len(q.nodes) == 0 {
 		err = p.runAndRetry(ctx, nil)
 	} else {
-		p.nodes = func() []round.NodeName { return slices.Clone(q.nodes) }
-		err = p.run(ctx)
+		p.nodes, p.lingers = func() []round.NodeName { return slices.Clone(q.nodes) }, 0
+		if err = p.run(ctx); err == quorum.ErrTooFew {
+			err = cmp.Or(p.failure, err)
+		}
 	}
 	if late != "" && err == nil {
 		c.nodes.prefer(func(name round.NodeName) bool { return name == from })

@@ -112,8 +112,11 @@ type leftovers struct {
 	stops map[*time.Timer]context.CancelFunc
 }
 
+// A call that moves a file ends sooner, since many of those would keep a slow link full, and signers wait for that.
+const questionLingers, fileLingers = timing.ProbeTimeout + timing.SlowRetry, 2 * timing.RoundTrip
+
 // leave lets some calls go on for a while, if the nodes have room for that.
-func (c *Cluster) leave(cancel context.CancelFunc) {
+func (c *Cluster) leave(cancel context.CancelFunc, length time.Duration) {
 	l := &c.leftovers
 	if !areFew(&c.lastPlaced().RoundInfo) {
 		cancel()
@@ -122,7 +125,7 @@ func (c *Cluster) leave(cancel context.CancelFunc) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	var timer *time.Timer
-	timer = time.AfterFunc(timing.ProbeTimeout+timing.SlowRetry, func() {
+	timer = time.AfterFunc(length, func() {
 		cancel()
 		l.mu.Lock()
 		defer l.mu.Unlock()
@@ -217,6 +220,7 @@ func (s *uploader) sendToAll(
 		return p.timelyCalls()
 	})
 	p.nodes, areEnough = func() []round.NodeName { return slices.Clone(replicas[:]) }, p.awaitStragglers(s.nodes.isHealthy)
+	p.lingers = fileLingers
 	if _ = p.run(ctx); acked < round.AcksNeeded {
 		s.oneCopy.Store(int64(limit))
 		return nil

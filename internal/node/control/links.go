@@ -27,8 +27,8 @@ const (
 	fewBanks = 100
 	// A trial's outcome stands for so many times its limit, which bounds the bytes that a busy cluster spends on them.
 	trialRest = 3
-	// If the others were slow too, no node is tried for so many times the limit.
-	trialRecess = 20
+	// If the others were slow too, no node is tried for as long as the limit. That doubles so many times.
+	mostRecesses = 5
 
 	whySlow = "it moves bytes far more slowly than the others"
 )
@@ -37,8 +37,9 @@ const (
 type linkTrials struct {
 	mu sync.Mutex
 	of map[round.NodeName]*linkTrial
-	// recessUntil, in Unix nanoseconds, follows a trial in which the other nodes were slow too.
-	recessUntil atomic.Int64
+	// recessUntil follows a trial in which the other nodes were slow too, and recesses counts those of late.
+	recessUntil time.Time
+	recesses    int
 }
 
 type linkTrial struct {
@@ -57,6 +58,24 @@ func (l *linkTrials) last(name round.NodeName) *linkTrial {
 	return l.of[name]
 }
 
+func (l *linkTrials) isInRecess() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return time.Now().Before(l.recessUntil)
+}
+
+func (l *linkTrials) beginRecess(limit time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	switch since := time.Since(l.recessUntil); {
+	case since < 0:
+		return
+	case since > limit<<mostRecesses:
+		l.recesses = 0
+	}
+	l.recessUntil, l.recesses = time.Now().Add(limit<<l.recesses), min(l.recesses+1, mostRecesses)
+}
+
 // foundSlow reports whether a node failed the last trial, if that began within some time.
 func (l *linkTrials) foundSlow(name round.NodeName, within time.Duration) bool {
 	t := l.last(name)
@@ -71,7 +90,7 @@ func areMates(a, b round.Node) bool { return a.Name == b.Name || a.Zone != "" &&
 func (c *Controller) echoLimit(s *rules.State, nodes []round.Node) time.Duration {
 	me, _ := s.Node(c.self)
 	switch r := s.Rounds[s.Newest]; {
-	case r == nil || me.IsShunned() || !s.CanSpare(nodes...) || time.Now().UnixNano() < c.linkTrials.recessUntil.Load():
+	case r == nil || me.IsShunned() || !s.CanSpare(nodes...) || c.linkTrials.isInRecess():
 		return 0
 	case r.IsSmall() && r.Banks <= fewBanks:
 		return min(3*c.patience(namesOf(nodes)...)/2, mostPatience) // A slow link would otherwise lengthen its own.
@@ -188,7 +207,7 @@ func (c *Controller) isLinkSlow(
 	cancel()
 	isSlow := <-areOthersQuick && isLate
 	if isLate && !isSlow {
-		c.linkTrials.recessUntil.Store(time.Now().Add(trialRecess * limit).UnixNano())
+		c.linkTrials.beginRecess(limit)
 	}
 	if !isSlow && limit == mostPatience {
 		c.Pace.Waste(2 * api.EchoBytes)

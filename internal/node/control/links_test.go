@@ -60,7 +60,7 @@ func TestNoNodeIsSetAsideForItsLinkWhereMostAreSlowOrNoneCouldStandIn(t *testing
 			x.narrow.Store(slow)
 			x.expect(time.Minute, "", "")
 			x.expectSteps()
-			if _, isUnseated := x.unseated.Load(round.NodeName("b")); isUnseated || x.echoes.Load() > 1000 {
+			if _, isUnseated := x.unseated.Load(round.NodeName("b")); isUnseated || x.echoes.Load() > 1500 {
 				t.Errorf("of %d nodes, b may not lead: %v, after %d echoes", nodes, isUnseated, x.echoes.Load())
 			}
 		})

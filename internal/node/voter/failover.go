@@ -232,7 +232,7 @@ func (v *Voter) FindSlow(name string) {
 // findsLate reports whether a leader has lately been slow to answer this member's probes, or to move bytes.
 func (s *server) findsLate(leader uint64) bool {
 	at, isFound := s.foundSlow.Load(leader)
-	isSlow := isFound && time.Since(at.(time.Time)) < timing.Election
+	isSlow := isFound && time.Since(at.(time.Time)) < timing.MaxStaleness // The mark that waits for it has then been tried.
 	return leader != 0 && leader != s.id() && (isSlow || s.lateLeader.Load() == leader)
 }
 

@@ -57,6 +57,9 @@ func (c *Conn) monitor() {
 			}
 		}
 		healthy = c.race(current, all, lead, lead+timing.ProbeTimeout)
+		if c.hasNewLeader.Swap(false) {
+			triedHome = time.Time{}
+		}
 		switch {
 		case !healthy:
 		case failing && time.Since(left) >= switchEvery:
@@ -146,6 +149,7 @@ func (c *Conn) settle(e *endpoint, term uint64) {
 func (c *Conn) Resend() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.hasNewLeader.Store(true)
 	c.term = 0 // so that the next probe does not have them made a third time
 	c.renewLeaderCtx()
 }
