@@ -122,7 +122,7 @@ func (p listeningPeers) AwaitWord(ctx context.Context, of round.Node, since time
 	return err == nil
 }
 
-func (p listeningPeers) Echo(ctx context.Context, of round.Node) error {
+func (p listeningPeers) Echo(ctx context.Context, of round.Node, _ int) error {
 	defer p.enter()()
 	_, err := callPeer(ctx, p.peers, opHealth, of, "echo", func(context.Context, *aggregator.Node) (any, error) {
 		return nil, nil

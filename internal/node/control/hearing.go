@@ -45,7 +45,7 @@ type Listener interface {
 	// RoundTrip is the network's own delay to the farthest node.
 	RoundTrip() time.Duration
 	// Echo sends a node some bytes, and has it send as many back.
-	Echo(ctx context.Context, of round.Node) error
+	Echo(ctx context.Context, of round.Node, bytes int) error
 }
 
 var errSilent, errBusy = errors.New("it is silent"), errors.New("it is too busy to answer")

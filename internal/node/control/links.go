@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/sealedsum/sealedsum/internal/node/peers"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
@@ -35,6 +37,8 @@ const (
 
 // linkTrials has the newest trial of each node.
 type linkTrials struct {
+	references singleflight.Group
+
 	mu sync.Mutex
 	of map[round.NodeName]*linkTrial
 	// recessUntil follows a trial in which the other nodes were slow too, and recesses counts those of late.
@@ -186,21 +190,28 @@ func (c *Controller) isLinkSlow(
 	distance := echoRoundTrips * l.RoundTrip()
 	ctx, cancel := context.WithTimeout(ctx, limit+distance)
 	defer cancel()
-	echo := func(ctx context.Context, n round.Node) (struct{}, error) { return struct{}{}, l.Echo(ctx, n) }
+	// Trials share their references, or a node whose own link is slow would fill it with them.
+	reference := func(ctx context.Context, n round.Node) (any, error) {
+		_, err, _ := c.linkTrials.references.Do(string(n.Name), func() (any, error) {
+			quickly, cancel := context.WithTimeout(context.WithoutCancel(ctx), limit/echoFactor+distance)
+			defer cancel()
+			return nil, l.Echo(quickly, n, api.EchoBytes)
+		})
+		return nil, err
+	}
 	areOthersQuick := make(chan bool, 1)
 	go func() {
 		quick, others := 0, c.references(s, node)
 		if clock.Sleep(ctx, limit/echoFactor+distance/2) {
-			began := time.Now()
-			for answer := range peers.All(ctx, others, echo) {
-				if answer.Err == nil && time.Since(began) <= limit/echoFactor+distance {
+			for answer := range peers.All(ctx, others, reference) {
+				if answer.Err == nil {
 					quick++
 				}
 			}
 		}
 		areOthersQuick <- 2*quick > len(others)
 	}()
-	_, err := echo(ctx, node)
+	err := l.Echo(ctx, node, api.EchoBytes)
 	due, _ := ctx.Deadline()
 	// If this process has been held up, the echo may be waiting for it.
 	isLate := err != nil && ctx.Err() != nil && time.Since(due) < limit/echoFactor

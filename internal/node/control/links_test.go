@@ -16,7 +16,7 @@ func (l line) isNarrow(to round.Node) bool {
 	return to.Name != l.from && strings.ContainsAny(string(l.from+to.Name), l.x.narrow.Load().(string))
 }
 
-func (l line) Echo(ctx context.Context, of round.Node) error {
+func (l line) Echo(ctx context.Context, of round.Node, _ int) error {
 	l.x.echoes.Add(1)
 	if l.isNarrow(of) && !clock.Sleep(ctx, 2*mostPatience) {
 		return ctx.Err()

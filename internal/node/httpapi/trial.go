@@ -24,13 +24,13 @@ var trialData = sync.OnceValue(func() []byte {
 // length of its backlog. It needs no lease: all trials share one buffer.
 func (s *Server) trial(c *call) error {
 	c.setReadDeadline(time.Now().Add(timing.Transfer))
-	_, err := io.Copy(io.Discard, io.LimitReader(c.Body, api.TrialBytes+1))
+	size, err := io.Copy(io.Discard, io.LimitReader(c.Body, api.TrialBytes+1))
 	c.setReadDeadline(time.Time{})
 	if err != nil {
 		return refusal.New(refusal.BadRequest, "the padding is truncated: %v", err)
 	}
 	if c.URL.Query().Has("echo") {
-		return c.sendBytes(trialData()[:api.EchoBytes], nil)
+		return c.sendBytes(trialData()[:min(size, api.EchoBytes)], nil)
 	}
 	return c.sendBytes(trialData(), s.Node.Blobs.Trial(trialData()))
 }
@@ -41,8 +41,8 @@ func (p *Peers) Trial(ctx context.Context, of round.Node, paddingBytes int) erro
 	return conn.Trial(ctx, trialData()[:paddingBytes])
 }
 
-// Echo implements control.Listener.
-func (p *Peers) Echo(ctx context.Context, of round.Node) error {
+// Echo implements control.Listener, and serves package speed too.
+func (p *Peers) Echo(ctx context.Context, of round.Node, bytes int) error {
 	conn, _ := p.conn(of)
-	return conn.Echo(ctx, trialData())
+	return conn.Echo(ctx, trialData()[:bytes])
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/node/peers"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
 const (
@@ -76,6 +77,9 @@ func (j *Judge) try(ctx context.Context, node round.Node, mark passMark) verdict
 	if !known {
 		return undecided
 	}
+	if (node.Quiet || node.Slow) && j.isPlainlySlow(ctx, node, usual) {
+		return failed
+	}
 	for range mark.times {
 		limited, cancel := context.WithTimeout(ctx, max(mark.least, mark.factor*usual)+j.Pace.Distance(node.Name))
 		err := j.Peers.Trial(limited, node, mark.paddingBytes)
@@ -88,6 +92,35 @@ func (j *Judge) try(ctx context.Context, node round.Node, mark passMark) verdict
 		}
 	}
 	return passed
+}
+
+// echoer is Peers that can time a link with a few bytes.
+type echoer interface {
+	Echo(ctx context.Context, of round.Node, bytes int) error
+	// RoundTrip is the network's own delay to the farthest node.
+	RoundTrip() time.Duration
+}
+
+// isPlainlySlow spares a marked node's link the whole trial, which would fill it while signers wait for that
+// node's word. It is true if no small echo is much quicker than the others' whole trial.
+func (j *Judge) isPlainlySlow(ctx context.Context, node round.Node, usual time.Duration) bool {
+	const tries, bytes = 3, 24 << 10
+	e, canEcho := j.Peers.(echoer)
+	if !canEcho {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, referenceTimeout)
+	defer cancel()
+	for range tries {
+		began := time.Now()
+		if err := e.Echo(ctx, node, bytes); err != nil {
+			return ctx.Err() == context.DeadlineExceeded
+		}
+		if time.Since(began) < max(timing.QuickRetry, usual/4)+2*e.RoundTrip() {
+			return false
+		}
+	}
+	return true
 }
 
 // timeOthers returns how long it takes until most of a few other nodes have done a trial's work.

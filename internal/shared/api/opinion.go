@@ -32,10 +32,10 @@ func (c *Conn) Opinion(ctx context.Context, about []round.NodeName) (*Opinion, e
 	return callFor[Opinion](ctx, c, http.MethodPost, "/v1/peer/opinion", about)
 }
 
-// EchoBytes is the size of an echo, in each direction.
+// EchoBytes is the most that an echo has, in each direction.
 const EchoBytes = 128 << 10
 
-// Echo sends a node EchoBytes, and has it send as many back. It times the link alone, which a trial does not.
+// Echo sends a node some padding, and has it send as much back. It times the link alone, which a trial does not.
 func (c *Conn) Echo(ctx context.Context, padding []byte) error {
-	return c.sendPadding(ctx, "/v1/peer/trial?echo=1", padding[:EchoBytes], EchoBytes)
+	return c.sendPadding(ctx, "/v1/peer/trial?echo=1", padding, int64(len(padding)))
 }
