@@ -28,7 +28,8 @@ A coefficient of a `standard` aggregate has 23 bits of body and 31 of mask.
 | **All the ciphertexts of an upload have the same masks** | 23 | Chosen. |
 
 Every ciphertext [already has a secret key of its own](key-recovery.md), so each is a recipient of its own, and public-key encryption to many recipients may reuse its randomness. The sum of equal masks is equal again.
-The two halves of a pair share a key, so they keep different masks. They now also have different public keys. With one, whoever learnt the two ephemeral keys could cancel it between the halves, and we wanted an argument that holds even then.
+The two halves of a pair share a key, so they keep different masks. They now also have different public keys. With one, whoever learnt the two ephemeral keys could cancel it between the halves.
+We first argued that an upload stays hidden even from somebody who knows those keys. A second model that read the argument found that this needs them to be invertible, which fails about once in 2^26. [The manual](../docs/cryptography.md#the-masks-of-standard) now has the usual argument, which that reader supplied.
 
 Nothing else had to know. An upload is still 200 MB of ciphertexts that Lattigo decrypts, and nodes sum, store and hash them as before. **Half of an upload is now repeats of its two masks.** It could be 100 MB, but the brief fixes that size, and `compact` is for those who want less.
 

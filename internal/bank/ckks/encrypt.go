@@ -105,6 +105,7 @@ func (e *Encryptor) checkUpload(dst []byte) error {
 	return nil
 }
 
+// useOnce is essential in both profiles: two bodies of one place would differ by little but their values.
 func (e *Encryptor) useOnce(index int) error {
 	if e.done[index].Swap(true) {
 		return fmt.Errorf(
