@@ -225,7 +225,8 @@ func (c *call) send(status int, contentType string, body ...[]byte) {
 		left += len(part)
 	}
 	if c.caller.Role == identity.Bank {
-		defer transport.AwaitLink(c.Request, left)()
+		// A bank whose manifest stood behind the shards would take its node for silent, and queue again at another.
+		defer transport.AwaitLink(c.Request, left, c.shards == nil)()
 	}
 	transport.Answering(c.Request)
 	c.w.Header().Set("Content-Type", contentType)

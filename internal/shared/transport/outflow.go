@@ -44,7 +44,7 @@ func (f flight) distance() time.Duration { return max(f.roundTrip, leastCountedR
 
 func (f flight) isEmpty() bool { return f.unacked == 0 && !f.hasUnsent }
 
-// outflow lets answers begin in the order in which they came. The zero value is ready to use.
+// outflow lets answers begin in the order in which they came, the urgent ones first. The zero value is ready to use.
 type outflow struct {
 	mu      sync.Mutex
 	demand  int64
@@ -57,28 +57,36 @@ type outflow struct {
 
 type answer struct {
 	demand   int64
+	isUrgent bool
 	mayBegin chan struct{}
 }
 
 // AwaitLink returns when an answer of some size may be sent, or its request has ended.
 // The caller runs written when it has no more to write.
-func AwaitLink(r *http.Request, bytes int) (written func()) {
+func AwaitLink(r *http.Request, bytes int, isUrgent bool) (written func()) {
 	c, isServed := r.Context().Value(callKey{}).(*servedCall)
 	if !isServed || c.socket == nil || bytes < leastCountedBytes {
 		return func() {}
 	}
-	return c.outflow.await(r.Context(), int64(bytes), func() flight { return flightOf(c.socket.Conn) })
+	return c.outflow.await(r.Context(), int64(bytes), isUrgent, func() flight { return flightOf(c.socket.Conn) })
 }
 
 // await looks at a connection with look, which gives the zero value once that has closed.
-func (o *outflow) await(ctx context.Context, bytes int64, look func() flight) (written func()) {
+func (o *outflow) await(ctx context.Context, bytes int64, isUrgent bool, look func() flight) (written func()) {
 	first := look()
 	if first == (flight{}) {
 		return func() {}
 	}
-	a := &answer{first.demandOf(min(bytes, first.window)), make(chan struct{})}
+	a := &answer{first.demandOf(min(bytes, first.window)), isUrgent, make(chan struct{})}
 	o.mu.Lock()
 	place := o.waiting.PushBack(a)
+	if isUrgent {
+		usual := o.waiting.Front()
+		for usual != place && usual.Value.(*answer).isUrgent {
+			usual = usual.Next()
+		}
+		o.waiting.MoveBefore(place, usual)
+	}
 	o.letBegin()
 	o.mu.Unlock()
 	select {

@@ -30,7 +30,7 @@ func rush(ctx context.Context, o *outflow, answers int, inFlight int64) []time.D
 	for i := range answers {
 		all.Go(func() {
 			var began atomic.Pointer[time.Time]
-			defer o.await(ctx, testAnswerBytes, readerOf(inFlight, &began))()
+			defer o.await(ctx, testAnswerBytes, false, readerOf(inFlight, &began))()
 			began.Store(new(time.Now()))
 			waits[i] = time.Since(start)
 		})
@@ -78,7 +78,7 @@ func TestReadersThatAcknowledgeNothingSoonStopCounting(t *testing.T) {
 	withOutflow(t, func(t *testing.T, o *outflow) {
 		stalled := func() flight { return flight{roundTrip: testRoundTrip, window: 1 << 30, unacked: 1 << 30} }
 		for range 16 {
-			o.await(t.Context(), 1<<30, stalled)
+			o.await(t.Context(), 1<<30, false, stalled)
 		}
 		impatient, cancel := context.WithTimeout(t.Context(), testRoundTrip)
 		defer cancel()
@@ -108,7 +108,7 @@ func TestFewAnswersToNearReadersWaitForTheProcessorAtOnce(t *testing.T) {
 		for range answers {
 			all.Go(func() {
 				near := func() flight { return flight{roundTrip: 200 * time.Microsecond, window: testAnswerBytes} }
-				defer o.await(t.Context(), testAnswerBytes, near)()
+				defer o.await(t.Context(), testAnswerBytes, false, near)()
 				count(1)
 				defer count(-1)
 				processor <- struct{}{}
@@ -135,10 +135,26 @@ func TestNearReadersWithQueuesAtTheirOwnEndHoldUpNobodyForLong(t *testing.T) {
 			}
 		}
 		for range 60 {
-			o.await(t.Context(), 10*testAnswerBytes, slow)()
+			o.await(t.Context(), 10*testAnswerBytes, false, slow)()
 		}
 		if waited := time.Since(start); waited > 0 {
 			t.Errorf("the last of 60 waited %v", waited)
+		}
+	})
+}
+
+func TestAnUrgentAnswerPassesARush(t *testing.T) {
+	withOutflow(t, func(t *testing.T, o *outflow) {
+		go rush(t.Context(), o, 3000, testAnswerBytes)
+		time.Sleep(testRoundTrip)
+		var began atomic.Pointer[time.Time]
+		asked := time.Now()
+		defer o.await(t.Context(), testAnswerBytes, true, readerOf(testAnswerBytes, &began))()
+		began.Store(new(time.Now()))
+		o.mu.Lock()
+		defer o.mu.Unlock()
+		if waited := time.Since(asked); waited > 2*testRoundTrip || o.waiting.Len() < 1000 {
+			t.Errorf("it waited %v, and has passed %d", waited, o.waiting.Len())
 		}
 	})
 }
