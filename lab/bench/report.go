@@ -193,10 +193,10 @@ func (m *mergedRound) measure() RoundReport {
 		r.GeneratorCPU, r.StalledConnCount = max(r.GeneratorCPU, g.CPUShare), r.StalledConnCount+g.Stalled
 	}
 	if r.GeneratorCPU > busyFraction {
-		m.note("a generator used %.0f%% of its cores, and may have been the bottleneck", 100*r.GeneratorCPU)
+		m.note("a generator's cores were %.0f%% busy, and may have been the bottleneck", 100*r.GeneratorCPU)
 	}
 	if r.GeneratorDownloadCPU > busyFraction && r.GeneratorCPU <= busyFraction {
-		m.note("a generator used %.0f%% of its cores during the downloads, and may have been their bottleneck",
+		m.note("a generator's cores were %.0f%% busy during the downloads, and may have been their bottleneck",
 			100*r.GeneratorDownloadCPU)
 	}
 	if slices.ContainsFunc(m.generators, func(g RoundRecord) bool { return g.ShortOfFiles }) {

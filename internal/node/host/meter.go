@@ -126,6 +126,13 @@ func (m *Meter) sample(read func(stale processorTime) (threads, machine processo
 	m.samples, m.totals.quickest = append(samples, now), 0
 }
 
+// WatchMachine returns a function that tells how much of the machine's time has not been idle since. That is 0 on a
+// machine with more cores than this process may use.
+func WatchMachine(root fs.FS) (busy func() float64) {
+	first := readMachineTime(root, runtime.GOMAXPROCS(0))
+	return func() float64 { return readMachineTime(root, runtime.GOMAXPROCS(0)).busySince(first) }
+}
+
 // readMachineTime also counts what the node causes outside its process, such as the carrying of its packets. It returns
 // the zero value on a machine with more cores than the node may use, since others' work then says nothing about it.
 func readMachineTime(root fs.FS, cores int) (t processorTime) {
