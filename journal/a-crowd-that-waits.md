@@ -58,7 +58,57 @@ The banks that one mark saves now share one statement, as those that commit toge
 At commit a848992b, on machines that were a fifth quicker, all 10,000 banks were in and no handshake was left unfinished. The nodes spent 11.5 core-seconds on a GB, from 22. That commit has other changes too.
 The added wait was 104 s, **which still misses the target of 35 s for a first round**. The nodes were 20 to 37% idle while their doors held banks back for want of processor time.
 
-## What was left
+## Signs of life that do not grow with the crowd
 
-- A bank closes its connections between its steps, and makes new ones for the download just when all the others do.
-- In the first run the collector took a quarter of a node, since it scans the stacks of 9,000 connections. We take that for an effect.
+Three rounds of commit c4827ed2 added 108, 147 and 191 s, the last with a site lost. In their profiles, the waits for the manifest took 5.5% of a node's own time, and up to 17% late in a round.
+Once the deadline had passed, every waiting bank got a pulse every 375 ms. Each also asked anew every 6 s, 19 to 25 times in all. By their calls' lengths, a bank caused about 140 heartbeats, half of them for the slow banks' pieces and half in the download.
+Each of those is a packet and its acknowledgement, on machines whose largest cost is packets. And none was of much use, since such a bank waited 2.5 s more for each anyway.
+
+**One figure now sets them all.** `timing.Crowding` is 2 ms for each bank that a node has, up to 1.25 s, and 0 below 1,000 banks.
+
+| | before | 250 banks for each node | 625 or more |
+| --- | --: | --: | --: |
+| a heartbeat, s | 0.4 | 0.4 | 0.95 |
+| a pulse; near the close, s | 3; 0.375 | 3; 0.5 | 5; 1.25 |
+| a wait for the manifest while the round is open, s | 6 | 12 | 30 |
+| a bank gives up a stopped node after, s | 6.25 | **2** | **3.75** |
+
+The last row also has a smaller margin. A bank waited four times as long as it expected a ping to take, whether it had measured that or only assumed it. What is assumed now gets twice.
+The price is that a node which stops just at the close is noticed up to 0.9 s later by the banks that wait there, and one that stops earlier up to 2 s later. A long wait ends within 10 s of the close, so lost pieces are asked for at most 4 s later.
+
+On one machine, 2,000 banks sent 2.3 MB each within 30 s to three nodes that shared two cores. These are one run each.
+
+| | before | after |
+| --- | --: | --: |
+| the nodes' writes to the kernel | 326,000 | 257,000 |
+| waits that ended without a manifest | 5,386 | 779 |
+| pings | 4,475 | 2,760 |
+| handshakes that were not finished | 504 | 445 |
+| the nodes' core-seconds | 79.1 | 77.9 |
+
+So it saves a fifth of the writes, and hardly any time where packets are cheap.
+
+## The last manifests
+
+One bank in a hundred got its manifest 12 to 30 s after the others. That had two causes.
+
+- **The manifest stood in the node's queue for its link**, behind 3 to 6 s of shards, and a queued answer has no pulses. By the code, the bank then takes the node for silent, moves, pauses, and queues again. We did not trace one that did. Manifests now go first.
+- **Two of the 16 generators had lost 60 to 69% of their time to their hosts.** In round 2 they had 199 of the last 200 manifests and all of the last 500 downloads. Thirteen of the others ended their downloads within 16 s, and those two within 27 and 34.
+  The report said that they used a quarter of their cores, since it counted only the process. It now counts the whole machine.
+
+The generators also cause the slow start of the download. For its first 3 s they were 2 to 13% idle and the nodes half idle, since each checks 625 manifests and makes about 1,250 handshakes. A real bank does that once, in about 10 ms.
+We did not let the lab's banks share that work, because it is the real client's check. So about 2.5 s of the added wait are the lab's.
+
+## What stands in the way
+
+**The nodes cannot take the bytes in.** Each must receive 23 GB, since every piece goes to two disks. They took 110 to 180 MB/s, where plain TCP gave about 200. So the round needs 115 s of plain TCP alone, and the banks have 135 s to arrive.
+
+| what else we found | its worth | why it stays |
+| --- | --- | --- |
+| The groups ended between 176 and 210 s, and between 205 and 247 | about 20 s | A bank's group is fixed at the opening, and the hosts slow machines down afterwards. Its receipt is a key of that group, so it cannot move |
+| The download of 100 GB takes 17 to 21 s at the nodes' full speed | the floor of a first round | Later rounds take half |
+| At its end, one node of a group still has a queue of 2 s | 2 s | Nodes could serve the banks in one common order. That would halve the median wait too, but the last banks would then hear nothing for 18 s, which three rules take for trouble |
+| Handshakes, the collector, the ledger's writes and its compaction, and the questions about the third disk | 2 to 5% of a node's own time each | The node's own time is under a third of the machine's |
+| The sampling of the metrics | 5% of it | It is the measurement's |
+
+**With a site lost, 1,498 banks were left out,** although they had come in time. The close is [put off by at most one more deadline](time-that-is-owed.md), and ten nodes needed more than those 300 s. That bound is what keeps a liar from holding a round, so we left it.

@@ -37,3 +37,12 @@ Only the transfer of a shard differs. A node compares the masks, and sends slice
 If any bank's masks differ, as those of an update that an older program encrypted do, the shards go whole.
 
 A bank tells a node the hash of the last mask that this node sent. So it gets one mask from each node, which adds 1.3% on six nodes. One for each of the 48 shards would have added 10%.
+
+## What it gave
+
+On six separate machines, 300 banks downloaded in **2.8 s**, where they had needed 6.1. That is one run of each, and the later commit has other changes to the uploads. The bytes fell to 0.43 and the time to 0.46, so the nodes are still the limit.
+[harrowgate-download.toml](../workloads/harrowgate-download.toml) has that download in rounds of ten seconds.
+
+Shards are now only 300 KB, so we tried asking for three at a time. On one machine the nodes' time for a round was 22.7 and 23.1 core-seconds with that, and 22.8 and 22.2 without. It was left out.
+
+The low bits of the body would save a third of what is left. They would also let nodes learn whether a step was large, as they do in `compact`, and the targets no longer need them.
