@@ -246,7 +246,7 @@ func (d *door) letIn() {
 	}
 	d.window.review(showWithin + l.startTime)
 	// Every upload reaches all the nodes, so one that has time to spare must hold back for the others.
-	window := d.window.allow(l.isBusy || d.lines.areBusy(), d.doors, d.lines.weightOf(len(d.line)), len(d.line) > 0)
+	window := d.window.allow(l.isBusy || d.lines.areBusy(), d.doors, d.lines.weightOf(len(d.line)))
 	d.places, d.behind = min(d.places, float64(window)), min(d.behind, float64(window))
 	// A full link limits all the doors alike.
 	for len(d.line) > 0 && len(d.window.underWay) < window &&

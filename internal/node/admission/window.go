@@ -17,14 +17,17 @@ import (
 // journal/window.md has the measurements.
 const (
 	windowTimes, leastWindow = 1.5, 2
-	// A busy node has calm moments. So the window does not end with the load, but doubles with each widenEvery.
-	widenEvery = 2 * time.Second
+	// A busy node has calm moments. So the window does not end with the load. From calmAfter on it doubles with each
+	// widenEvery.
+	calmAfter, widenEvery = time.Second, 3 * time.Second / 2
 	// An upload that is on course for more than slowTimes the usual time has a slow link, or has stopped.
 	// Until one has been timed, that is taken to be untimed.
 	slowTimes, untimed = 4, 4 * time.Second
 	// The quickest time is the least median of timesInMedian uploads in a row, so that no one bank sets it.
 	// The window stays at its least for the first firstTimed, or for firstFor, so that those meet little load.
 	timesInMedian, firstTimed, firstFor = 5, 8, 10 * time.Second
+	// Times that differ by no more than the factor sameTime count as equal.
+	sameTime = 1.2
 	// Entries are counted over timesCounted times that, and at least over leastCounted.
 	timesCounted, leastCounted = 3, 5 * time.Second
 	// Quicker uploads than leastQuickest leave no queue that matters, and a door's polls could not time them.
@@ -42,9 +45,10 @@ type window struct {
 	timed    int
 	quickest time.Duration
 	counts   []entryCount // the latest last
-	// busyAt is when the nodes were last busy. wasLeast says that banks then waited for a window that had not grown.
+	// long is the usual time, if that has been more than the window aims at ever since longSince.
+	long                        time.Duration
+	longSince                   time.Time
 	beganAt, reviewedAt, busyAt time.Time
-	wasLeast                    bool
 }
 
 type passage struct {
@@ -106,6 +110,21 @@ func (w *window) time(took time.Duration) {
 	if w.timed++; w.timed <= timesInMedian/2+1 || w.usual() < w.quickest {
 		w.quickest = w.usual()
 	}
+	w.followSlowerUploads()
+}
+
+// followSlowerUploads is for uploads that take longer than at first for another reason than load: their banks have
+// slower links, or send both copies. The window shrinks while they do, which would have shortened any queue by now.
+func (w *window) followSlowerUploads() {
+	usual := w.usual()
+	switch {
+	case float64(usual) <= sameTime*windowTimes*float64(w.quickest):
+		w.long = 0
+	case float64(max(usual, w.long)) > sameTime*float64(min(usual, w.long)):
+		w.long, w.longSince = usual, time.Now()
+	case time.Since(w.longSince) > 2*usual:
+		w.quickest, w.long = time.Duration(float64(usual)/sameTime), 0
+	}
 }
 
 func (w *window) usual() time.Duration {
@@ -126,16 +145,12 @@ func (w *window) count(entries int) {
 }
 
 // allow returns how many uploads one of some doors may have under way, if its line gives it some weight.
-func (w *window) allow(isBusy bool, doors int, weight float64, doBanksWait bool) int {
+func (w *window) allow(isBusy bool, doors int, weight float64) int {
 	size := w.entriesInTime() / float64(max(doors, 1))
 	if isBusy {
-		w.busyAt, w.wasLeast = time.Now(), doBanksWait && size <= leastWindow
+		w.busyAt = time.Now()
 	}
-	calm := time.Since(w.busyAt)
-	if w.wasLeast && calm > widenEvery && len(w.times) > 0 {
-		// So few uploads have left the nodes idle. They take longer than at first for another reason, such as slower links.
-		w.quickest, w.wasLeast = w.usual(), false
-	}
+	calm := max(time.Since(w.busyAt)-calmAfter, 0)
 	return int(min(math.Round(max(size, leastWindow)*weight*math.Exp2(float64(calm)/float64(widenEvery))), math.MaxInt32))
 }
 

@@ -139,7 +139,7 @@ func TestNodesThatAreCalmAtTimesKeepTheirWindows(t *testing.T) {
 		for i, a := range g.nodes { // The first is never busy, and the others rest together.
 			a.Supplies.ProcessorIsBusy = func() bool { return i > 0 && time.Since(began)%(4*time.Second) < 3*time.Second }
 		}
-		if g.play(t.Context(), 4*time.Second, 60, 60, 60, 60, 60); g.mostUnderWay > 60 {
+		if g.play(t.Context(), 4*time.Second, 60, 60, 60, 60, 60); g.mostUnderWay > 50 {
 			t.Errorf("%d of 300 uploads were under way at once", g.mostUnderWay)
 		}
 	})
@@ -153,25 +153,33 @@ func TestOneNodesWordOfItsLineChangesNoWindow(t *testing.T) {
 		t.Errorf("one liar of three gave a door the weight %v, or had it taken for busy", weight)
 	}
 	heard.note("honest", lie)
-	if size := new(window).allow(heard.areBusy(), groupDoors, heard.weightOf(1), true); size < 1 {
+	if size := new(window).allow(heard.areBusy(), groupDoors, heard.weightOf(1)); size < 1 {
 		t.Errorf("two liars left a window of %d", size)
 	}
 }
 
-func TestAWindowThatLeavesTheNodesIdleFollowsSlowerUploads(t *testing.T) {
-	for doBanksWait, want := range map[bool]time.Duration{false: time.Second, true: 3 * time.Second} {
-		synctest.Test(t, func(t *testing.T) {
-			var w window
-			for _, took := range []time.Duration{1, 1, 1, 1, 1, 3, 3, 3, 3, 3} {
-				w.time(took * time.Second)
-			}
-			w.allow(true, groupDoors, 1, doBanksWait)
-			time.Sleep(2 * widenEvery)
-			if size := w.allow(false, groupDoors, 1, doBanksWait); w.quickest != want || size != 4*leastWindow {
-				t.Errorf("banks wait: %t; the quickest time is %s, and the window %d", doBanksWait, w.quickest, size)
-			}
-		})
-	}
+func TestTheWindowFollowsUploadsThatHaveBecomeSlowerByThemselves(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newBusyGroup(5)
+		g.play(t.Context(), 2*time.Second, 20, 20, 20, 20, 20)
+		if took := slices.Max(g.play(t.Context(), 6*time.Second, 100, 100, 100, 100, 100)); took > 200*time.Second {
+			t.Errorf("uploads for which the nodes need 100 s took %s, and the least window would need 300 s", took)
+		}
+	})
+}
+
+func TestTheWindowWidensStepByStepOnceTheNodesAreCalm(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var w window
+		if size := w.allow(false, groupDoors, 1); size < maxWaiters {
+			t.Errorf("nodes that were never busy have a window of %d", size)
+		}
+		w.allow(true, groupDoors, 1)
+		time.Sleep(calmAfter + 2*widenEvery)
+		if size := w.allow(false, groupDoors, 1); size != 4*leastWindow {
+			t.Errorf("the window is %d", size)
+		}
+	})
 }
 
 func TestAShortProcessorStillGreetsBanksWhoseUploadsAreLarge(t *testing.T) {
