@@ -14,6 +14,8 @@ const (
 	helpAbove, noHelpBelow = 0.8, 0.5
 	// helpFor is how long the node goes on asking after the last sign of load.
 	helpFor = 10 * time.Second
+	// A pause between rounds says nothing of the load. So one of these lengths, without any piece, does not count.
+	leastPause, longestPause = 2 * time.Second, 15 * time.Minute
 )
 
 type help struct {
@@ -21,13 +23,16 @@ type help struct {
 	lookedAt, until time.Time
 }
 
-// NeedsHelp reports whether the node has lately been short of processor time, or of its links to other nodes.
+// NeedsHelp is asked for each piece. It reports whether the node has lately been short of processor time,
+// or of its links to other nodes.
 func (a *Controller) NeedsHelp() bool {
 	h, now := &a.help, time.Now()
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if now.Sub(h.lookedAt) >= doorPoll {
-		h.lookedAt = now
+	if since := now.Sub(h.lookedAt); since >= doorPoll {
+		if h.lookedAt = now; leastPause <= since && since <= longestPause {
+			h.until = h.until.Add(since - leastPause)
+		}
 		if _, isFull := a.inflow.mayBeFull(); isFull { // More bytes from the banks would only make that worse.
 			h.until = now
 		} else if a.isLoaded(now.Before(h.until)) {

@@ -37,6 +37,27 @@ func TestANodeAsksForHelpUntilItsLoadIsFarLower(t *testing.T) {
 	})
 }
 
+func TestANodeThatWasBusyAsksAtTheStartOfTheNextRound(t *testing.T) {
+	for pause, want := range map[time.Duration]bool{time.Minute: true, 2 * longestPause: false} {
+		synctest.Test(t, func(t *testing.T) {
+			a, load := newNode(), &api.Load{Processor: 1}
+			a.Supplies.Load = func() *api.Load { return load }
+			a.NeedsHelp()
+			load = nil
+			if time.Sleep(pause); a.NeedsHelp() != want {
+				t.Errorf("after %s: %v", pause, !want)
+			}
+			for range helpFor / leastPause {
+				time.Sleep(time.Minute)
+				a.NeedsHelp()
+			}
+			if a.NeedsHelp() {
+				t.Error("it asks although only a few pieces have come since")
+			}
+		})
+	}
+}
+
 func TestALineMakesANodeAskForHelpUnlessItsDiskIsTheCause(t *testing.T) {
 	for name, c := range map[string]struct {
 		cause func(*Controller)

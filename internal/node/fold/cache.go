@@ -16,7 +16,8 @@ const abandonedAfter = 10 * time.Second
 
 // The cache grows only for uploads that will end within worthBorrowing. In a virtual machine the first touch of
 // memory can cost five times a read from the disk, so a buffer must serve many pieces (journal/cost-of-memory.md).
-const worthBorrowing = 20 * time.Second
+// A bank that sends both copies itself may take that long.
+const worthBorrowing = 40 * time.Second
 
 // pieceCache holds pieces between their arrival and their receipts, in the buffers into which they were
 // received. A piece that does not fit is read from the disk later. Room goes to the uploads that will end
