@@ -68,6 +68,9 @@ func (o *oracle) checkRemoval(m *machine) {
 			if it.kind == aPiece && !slices.Contains(it.replicas, m.record.Name) {
 				continue // the node had given up the shard before the receipt, which never rested on this copy
 			}
+			if it.kind == aPartial && it.receipts == 0 {
+				continue // a strike has voided it, so it is no copy of anything
+			}
 			if copies := o.keptSince(0, it, others); trusted && o.isNeeded(it) && copies < 2 {
 				o.w.violate("removed too early: %s has %s, of which the others have %d copies", m.name, name, copies)
 			} else if copies := o.keptSince(m.drainedAt, it, others); trusted && o.isNeeded(it) && copies < 2 {
