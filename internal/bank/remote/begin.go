@@ -35,6 +35,9 @@ type ticket struct {
 type tickets struct {
 	mu   sync.Mutex
 	last ticket
+	// askedAt is when the bank first asked to be let in to round asked.
+	askedAt time.Time
+	asked   round.Number
 }
 
 // update changes the ticket for round n, and returns it.
@@ -49,6 +52,16 @@ func (t *tickets) update(n round.Number, change func(*ticket)) ticket {
 }
 
 func (t *tickets) of(n round.Number) ticket { return t.update(n, func(*ticket) {}) }
+
+// waited is told of each call for a ticket, and returns how long ago the round's first was.
+func (t *tickets) waited(n round.Number, now time.Time) time.Duration {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.asked != n {
+		t.asked, t.askedAt = n, now
+	}
+	return now.Sub(t.askedAt)
+}
 
 // letIn keeps a token with which the bank has been let in, if there is one.
 func (t *tickets) letIn(n round.Number, token string) {
@@ -91,7 +104,8 @@ func (c *Cluster) waitAt(
 	for {
 		asked := c.env.Now()
 		err := c.unlessLate(ctx, timeLeft, func(ctx context.Context) error {
-			return call(transport.As(ctx, transport.Newcomer), c.tickets.of(n).token, heard)
+			errand := transport.Newcomer.After(c.tickets.waited(n, asked))
+			return call(transport.As(ctx, errand), c.tickets.of(n).token, heard)
 		})
 		if !refusal.Is(err, refusal.Overloaded) {
 			return err

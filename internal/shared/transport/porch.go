@@ -5,10 +5,13 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"math"
 	"net"
 	"runtime"
 	"slices"
+	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -37,6 +40,21 @@ const (
 	Passerby Errand = "sealedsum-passerby"
 )
 
+// After is for a newcomer that has waited before, at any node. It keeps its turn, although a porch refuses it from
+// time to time. Otherwise those that were let by would be the lucky ones, and some would never be.
+func (e Errand) After(waited time.Duration) Errand {
+	return Errand(fmt.Sprintf("%s-%04d", e, min(max(waited, 0)/time.Second, 9999)))
+}
+
+// waitedBy is what a newcomer's first message says of that, or 0.
+func waitedBy(hello []byte) time.Duration {
+	_, rest, _ := bytes.Cut(hello, []byte(Newcomer+"-"))
+	seconds, _ := strconv.ParseUint(string(rest[:min(len(rest), 4)]), 10, 16)
+	return time.Duration(seconds) * time.Second
+}
+
+func (e Errand) isNewcomer() bool { return strings.HasPrefix(string(e), string(Newcomer)) }
+
 // Offer returns the settings with which a caller names the errand.
 func (e Errand) Offer(config *tls.Config) *tls.Config {
 	config = config.Clone()
@@ -46,7 +64,7 @@ func (e Errand) Offer(config *tls.Config) *tls.Config {
 
 // patience is how long a caller waits for its connection.
 func (e Errand) patience() time.Duration {
-	if e == Newcomer {
+	if e.isNewcomer() {
 		return NewcomerWait
 	}
 	return timing.Handshake
@@ -118,7 +136,8 @@ type porch struct {
 	greeted  chan net.Conn
 	failures chan error
 	// front is held by the first newcomer, and turns by the handshakes that are being computed.
-	front, turns chan struct{}
+	front seniority
+	turns chan struct{}
 	// isCrowded is set while the first newcomer waits.
 	isCrowded atomic.Bool
 	// These belong to the first newcomer: how many have been let by in the beat that began at beatAt.
@@ -133,7 +152,7 @@ func Porch(inner net.Listener, room func() int, refused func()) net.Listener {
 	p := &porch{
 		Listener: inner, room: room, refused: refused, few: rate.NewLimiter(newcomersPerS, fewNewcomers),
 		greeted: make(chan net.Conn), failures: make(chan error),
-		front: make(chan struct{}, 1), turns: make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1)),
+		turns: make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1)),
 	}
 	p.open, p.close = context.WithCancel(context.Background())
 	go p.run()
@@ -212,17 +231,17 @@ func (p *porch) await(hello []byte, isNearlyFull bool) (endTurn func(), ok bool)
 	}
 	ctx, cancel := context.WithTimeout(p.open, porchWait)
 	defer cancel()
-	if is(Newcomer) && !p.awaitRoom(ctx) {
+	if is(Newcomer) && !p.awaitRoom(ctx, time.Now().Add(-waitedBy(hello))) {
 		return nil, false
 	}
 	return sync.OnceFunc(func() { <-p.turns }), take(ctx, p.turns)
 }
 
-func (p *porch) awaitRoom(ctx context.Context) bool {
-	if !take(ctx, p.front) {
+func (p *porch) awaitRoom(ctx context.Context, since time.Time) bool {
+	if !p.front.take(ctx, since) {
 		return false
 	}
-	defer func() { <-p.front }()
+	defer p.front.passOn()
 	defer p.isCrowded.Store(false)
 	for {
 		if time.Since(p.beatAt) >= porchBeat {

@@ -95,6 +95,25 @@ func TestACrowdedNodeGreetsOnlyAFewNewcomersButEveryOtherCaller(t *testing.T) {
 	})
 }
 
+func TestANewcomerThatHasWaitedElsewhereKeepsItsTurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newTestPorch(t)
+		defer time.Sleep(NewcomerWait) // for the last handshakes to end
+		for range 100 {
+			p.call(t.Context(), Newcomer.After(0), plain)
+		}
+		began := time.Now()
+		later := p.call(t.Context(), Newcomer.After(time.Minute), plain)
+		earlier := p.call(t.Context(), Newcomer.After(1000*time.Hour), plain)
+		if err := <-earlier; err != nil || len(later) > 0 {
+			t.Errorf("the one that had waited longest heard %v, after %d others that had waited", err, len(later))
+		}
+		if err := <-later; err != nil || time.Since(began) > 4*time.Second/newcomersPerS {
+			t.Errorf("the next heard %v, after %s", err, time.Since(began))
+		}
+	})
+}
+
 // deafConn sends its first message, and then takes no answer.
 type deafConn struct {
 	net.Conn
