@@ -203,11 +203,11 @@ func (a *Controller) NoteCopy(bank round.Bank, r Round, sizes ...int) (stored fu
 	end := a.copies.begin()
 	return func(succeeded bool) {
 		end(succeeded)
-		a.noteStored(bank, r, sizes)
+		a.noteStored(bank, r, sizes, false)
 	}
 }
 
-func (a *Controller) noteStored(bank round.Bank, r Round, sizes []int) {
+func (a *Controller) noteStored(bank round.Bank, r Round, sizes []int, isAlone bool) {
 	a.mu.Lock()
 	u := a.upload(bank, r.Number)
 	isFirst := !u.hasBegun && r.IsOpen
@@ -216,7 +216,7 @@ func (a *Controller) noteStored(bank round.Bank, r Round, sizes []int) {
 	if isFirst {
 		a.door.noteBegun()
 	}
-	a.door.noteStored(bank, r.UploadBytes, sizes)
+	a.door.noteStored(bank, r.UploadBytes, sizes, isAlone)
 }
 
 func (a *Controller) measure() load {

@@ -197,12 +197,12 @@ func (d *door) noteLetIn() {
 }
 
 // noteStored takes back the place of a bank once its load has shown.
-func (d *door) noteStored(bank round.Bank, uploadBytes int, sizes []int) {
+func (d *door) noteStored(bank round.Bank, uploadBytes int, sizes []int, isAlone bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	pieceBytes := sizes[0]
 	expected := max(uploadBytes*round.ActiveReplicas/round.Replicas, 1) // The rest may come as a sum.
-	d.window.noteStored(bank, float64(len(sizes)*pieceBytes)/float64(expected))
+	d.window.noteStored(bank, float64(len(sizes)*pieceBytes)/float64(expected), isAlone)
 	i := d.placeOf(bank)
 	if i < 0 {
 		return

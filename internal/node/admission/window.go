@@ -44,6 +44,7 @@ type window struct {
 	times    []time.Duration // of the last uploads
 	timed    int
 	quickest time.Duration
+	sends    float64      // of the last uploads
 	counts   []entryCount // the latest last
 	// long is the usual time, if that has been more than the window aims at ever since longSince.
 	long                        time.Duration
@@ -55,9 +56,13 @@ type passage struct {
 	bank     round.Bank
 	since    time.Time
 	progress Progress
-	// stored is the part of the update that this node has, of what it is to get.
-	stored float64
+	// stored is the part of the update that this node has, of what it is to get. Of that, alone came from
+	// a bank that sends both copies.
+	stored, alone float64
 }
+
+// sends is how many times the bank has sent each byte. Its link needs that much longer, so times are kept for one.
+func (p passage) sends() float64 { return 1 + p.alone/max(p.stored, math.SmallestNonzeroFloat64) }
 
 type entryCount struct {
 	at      time.Time
@@ -77,9 +82,13 @@ func (w *window) drop(bank round.Bank) {
 	w.underWay = slices.DeleteFunc(w.underWay, func(p passage) bool { return p.bank == bank })
 }
 
-func (w *window) noteStored(bank round.Bank, part float64) {
+func (w *window) noteStored(bank round.Bank, part float64, isAlone bool) {
 	if i := slices.IndexFunc(w.underWay, func(p passage) bool { return p.bank == bank }); i >= 0 {
-		w.underWay[i].stored = min(w.underWay[i].stored+part, 1)
+		p := &w.underWay[i]
+		part = min(part, 1-p.stored)
+		if p.stored += part; isAlone {
+			p.alone += part
+		}
 	}
 }
 
@@ -96,9 +105,10 @@ func (w *window) review(toStart time.Duration) {
 	w.underWay = slices.DeleteFunc(w.underWay, func(p passage) bool {
 		entries, isUnderWay := p.progress()
 		w.count(entries)
-		took := time.Since(p.since)
+		took := time.Duration(float64(time.Since(p.since)) / p.sends())
 		if !isUnderWay {
 			w.time(took)
+			w.sends = (max(w.sends, 1) + p.sends()) / 2
 			return true
 		}
 		return took > toStart+time.Duration(p.stored*float64(slow))
@@ -113,8 +123,8 @@ func (w *window) time(took time.Duration) {
 	w.followSlowerUploads()
 }
 
-// followSlowerUploads is for uploads that take longer than at first for another reason than load: their banks have
-// slower links, or send both copies. The window shrinks while they do, which would have shortened any queue by now.
+// followSlowerUploads is for uploads that take longer than at first for another reason than load, such as slower
+// links. The window shrinks while they do, which would have shortened any queue by now.
 func (w *window) followSlowerUploads() {
 	usual := w.usual()
 	switch {
@@ -122,7 +132,7 @@ func (w *window) followSlowerUploads() {
 		w.long = 0
 	case float64(max(usual, w.long)) > sameTime*float64(min(usual, w.long)):
 		w.long, w.longSince = usual, time.Now()
-	case time.Since(w.longSince) > 2*usual:
+	case time.Since(w.longSince).Seconds() > 2*w.sends*usual.Seconds():
 		w.quickest, w.long = time.Duration(float64(usual)/sameTime), 0
 	}
 }
@@ -146,12 +156,16 @@ func (w *window) count(entries int) {
 
 // allow returns how many uploads one of some doors may have under way, if its line gives it some weight.
 func (w *window) allow(isBusy bool, doors int, weight float64) int {
-	size := w.entriesInTime() / float64(max(doors, 1))
+	sends := max(w.sends, 1)
+	for _, p := range w.underWay {
+		sends = max(sends, p.sends())
+	}
+	size := max(w.entriesInTime()/float64(max(doors, 1)), leastWindow) * sends
 	if isBusy {
 		w.busyAt = time.Now()
 	}
 	calm := max(time.Since(w.busyAt)-calmAfter, 0)
-	return int(min(math.Round(max(size, leastWindow)*weight*math.Exp2(float64(calm)/float64(widenEvery))), math.MaxInt32))
+	return int(min(math.Round(size*weight*math.Exp2(float64(calm)/float64(widenEvery))), math.MaxInt32))
 }
 
 // entriesInTime is how many the group gets in windowTimes the quickest time, or 0 if it is too early to tell.

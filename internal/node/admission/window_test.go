@@ -168,6 +168,23 @@ func TestTheWindowFollowsUploadsThatHaveBecomeSlowerByThemselves(t *testing.T) {
 	})
 }
 
+func TestUploadsThatAreSentTwiceHaveTwiceTheTimeAndTheWindow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var w window
+		const once = 4 * time.Second
+		began := time.Now()
+		w.begin(&visitor{bank: "alder", round: 1, progress: func() (int, bool) { return 0, time.Since(began) < 2*once }})
+		w.noteStored("alder", 1, true)
+		if size := w.allow(true, groupDoors, 1); size != 2*leastWindow {
+			t.Errorf("the window is %d", size)
+		}
+		time.Sleep(2 * once)
+		if w.review(0); w.quickest != once {
+			t.Errorf("the quickest time is %s", w.quickest)
+		}
+	})
+}
+
 func TestTheWindowWidensStepByStepOnceTheNodesAreCalm(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var w window
