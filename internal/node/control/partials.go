@@ -81,7 +81,7 @@ func (c *Controller) commitPartialReport(ctx context.Context, report *record.Par
 	if err != nil {
 		clock.Sleep(ctx, timing.Retry)
 	}
-	return change != nil
+	return err == nil
 }
 
 // newPartialReports returns what the ledger has yet to hear of this node's newest
