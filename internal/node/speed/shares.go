@@ -55,12 +55,18 @@ func (j *Judge) keepSharesEven(ctx context.Context) {
 		case <-j.uneven:
 		}
 		state, _ := j.View.Head()
-		isIdle, isSettled := hasIdleNode(state), j.isSettled(state)
+		isIdle, isSettled := hasIdleNode(state), j.isSettled(state) && takesUploads(state)
 		hasChanged := isIdle && j.shareOut(ctx) || isSettled && j.survey(ctx, state)
 		if (isIdle || isSettled) && !hasChanged {
 			clock.Sleep(ctx, time.Duration(len(state.Nodes))*restPerNode)
 		}
 	}
+}
+
+// takesUploads is false from a round's close until the next opens. The nodes' time then goes to sums and downloads.
+func takesUploads(s *rules.State) bool {
+	r := s.Current()
+	return r != nil && r.Phase == round.Open && !r.IsClosing
 }
 
 // hasIdleNode reports whether a node has come back, and has no part in the open round.
