@@ -18,6 +18,8 @@ const (
 	quickRequest, slowRequest = 3 * veryQuickRequest, 6 * veryQuickRequest
 	// slowToSend is longer than it takes to fill the buffers of a kernel or a proxy.
 	slowToSend = 250 * time.Millisecond
+	// An upload of manyPieces lasts long enough for a node to lag and to catch up again.
+	manyPieces = 100
 	// nearRoundTrip is the longest round trip that the usual windows are made for.
 	// journal/round-trips.md measures what a wider window gains beyond it.
 	nearRoundTrip = 50 * time.Millisecond
@@ -88,6 +90,8 @@ type schedule struct {
 	// nearest, if set, may swap a node for another of a shard's first few replicas, which are so many.
 	nearest func(round.NodeName, []round.NodeName) round.NodeName
 	choices int
+	// position is that of the replica which the plan asks first.
+	position int
 }
 
 // flight is a request that is under way.
@@ -110,6 +114,7 @@ func newSchedule(info *api.RoundInfo, shards []int, position int, w window) *sch
 	}
 	w = w.forPiecesOf(info.UpdateBytes / int64(len(placement)))
 	s := &schedule{window: w, left: map[round.NodeName]int{}, busy: map[round.NodeName]int{}, flights: map[int]*flight{}}
+	s.position = position
 	var nodes []round.NodeName
 	byNode := map[round.NodeName][]shardRequest{}
 	for _, shard := range shards {
@@ -142,8 +147,15 @@ func (s *schedule) next(placement []round.ReplicaSet) (r shardRequest, ok bool) 
 	if !s.hasRoom() || len(s.waiting) == 0 {
 		return r, false
 	}
+	isUpload := s.choices == round.ActiveReplicas
+	if isUpload && len(placement) >= manyPieces {
+		s.passOverLaggards(placement)
+	}
 	r, s.waiting = s.waiting[0], s.waiting[1:]
 	r.run = s.takeRun(r, placement)
+	if replicas := placement[r.shard]; isUpload && !slices.Contains(replicas.Active(), r.node) {
+		r.node = replicas[s.position] // The shard has moved since the plan was made.
+	}
 	// A node that has more than its part is passed over. Otherwise the whole window
 	// would soon be waiting for the slowest node.
 	if share := s.size / min(len(s.left), usualWindow); s.busy[r.planned] > max(share, 1) || r.run != nil {
@@ -164,6 +176,22 @@ func (s *schedule) next(placement []round.ReplicaSet) (r shardRequest, ok bool) 
 	}
 	s.busy[r.node]++
 	return r, true
+}
+
+// passOverLaggards puts first a piece neither of whose replicas has twice its part of the window. A piece waits for
+// both, whichever gets it first, so the window would otherwise fill with those of a node that is slow just now.
+func (s *schedule) passOverLaggards(placement []round.ReplicaSet) {
+	most := max(2*round.ActiveReplicas*s.size/min(len(s.left), usualWindow), 1)
+	underWay := map[round.NodeName]int{}
+	for shard := range s.flights {
+		for _, name := range placement[shard].Active() {
+			underWay[name]++
+		}
+	}
+	isFull := func(name round.NodeName) bool { return underWay[name] >= most }
+	s.putFirst(slices.IndexFunc(s.waiting, func(r shardRequest) bool {
+		return !slices.ContainsFunc(placement[r.shard].Active(), isFull)
+	}))
 }
 
 // favourFreeNode puts first a shard that can be had from a node that has finished its requests. Each

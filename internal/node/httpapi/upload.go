@@ -10,6 +10,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/node/admission"
 	"github.com/sealedsum/sealedsum/internal/node/auditlog"
 	"github.com/sealedsum/sealedsum/internal/node/ingest"
+	"github.com/sealedsum/sealedsum/internal/node/view"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
@@ -68,7 +69,8 @@ func (s *Server) probe(c *call) error {
 
 func (s *Server) putPiece(c *call) error {
 	acks, err := s.acceptRun(c)
-	answer := api.Acks{Acks: acks, GiveWay: s.Admission.MustGiveWay(c.bank())}
+	state, _ := s.Node.View.Head()
+	answer := api.Acks{Acks: acks, Placed: view.Placed(state.Rounds[c.round]), GiveWay: s.Admission.MustGiveWay(c.bank())}
 	if err == nil && s.Admission.NeedsHelp() {
 		answer.Twice = s.Node.Ingest.AskForTwice(c.round, c.bank())
 	}
