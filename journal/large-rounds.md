@@ -3,6 +3,8 @@
 **The problem.** A partial sum is the cheap way to a third disk only while it can be stored and copied in 5 s. At a billion parameters on twelve nodes, each has 570 MB of sums.
 Checkpoints then took half of the disks' time, and [promise 11 was broken](bugs/285-slow-sums-leave-two-copies.md) all the same.
 
+Since then, only far larger rounds [push every third copy](#third-copies-as-sums-after-all).
+
 ## The third disk
 
 | option | verdict |
@@ -63,3 +65,47 @@ The later version changes both, and has the packed addition. The three were not 
 
 `billion.toml` ran on twelve two-core machines at 8ba74e7d, also before those changes and the third ack. The close took 1.5 s, a node 1.17 GB and a round 200 s. But the added wait was 30.8 s, and 22.5 s with the kill, against a target of 15.
 The wrong guess was that the close would be the hard part. All the rest was late uploads: with three copies the nodes spend 14 core-seconds on a GB, mostly in TLS and TCP.
+
+## Third copies as sums after all
+
+A later round of a billion parameters on twelve machines [added 94 s](where-the-time-goes.md#a-billion-parameters-on-twelve-nodes-commit-17798ccf). We fitted each machine's processor time to its counters, in steps of 4 s.
+A GB that came in cost 4.1 to 5.9 core-seconds, one that went out 3.0 to 4.4, and one that was read back 0.7 to 1.7. One node was far off, and is left out.
+
+| for each uploaded byte | bytes | core-seconds for a GB | now |
+| --- | --: | --: | --- |
+| the third copy, sent and received | 1.0 | 8.6 | A sum every 24 s or eight entries carries it, in about 0.15 |
+| two replicas read their pieces back | 2.0 | 2.0 | They use the cache and the machine's spare memory, as in any round |
+| each download reads and shrinks a sum | 1.1 | 1.1 | Aggregates stay in spare memory |
+| sums, and pieces that moved, are read | 0.4 | 0.4 | Running sums may stay in spare memory too |
+
+**So the reading back was a wrong lead, and the third copy was the cost.** Its reason had gone: a receipt now waits for the third disk, so no promise depends on how soon a sum comes.
+A large round therefore pushes only while few banks send, like any other. The price is that a receipt can wait 24 s for its checkpoint. A bank gives up after a minute without progress, so a *huge* round, with over 960 MiB of sums on a node, still pushes.
+
+That also lets shares follow speed. A standby that took every piece had 0.8 of the work, so five of that run's eight records of speeds moved nothing. It now has 0.15.
+
+| option | verdict |
+| --- | --- |
+| Fold on arrival | A checkpoint needs exactly its entries, so the pieces of about 15 uploads that are half done would be read back and subtracted. That is as much as it saves. Not built |
+| Cache every piece | At a billion that takes 2.6 GB on a node, and each buffer serves about four pieces. In a virtual machine the first touch costs about four reads, so a first round only breaks even (*estimated*) |
+| Send a slow node's later pieces to another, and leave it the earlier ones | Two nodes must each add up all of a shard's pieces, so the new replica needs those too. It fetches only the ones after the last checkpoint |
+
+**An upload follows a move.** A bank used the placement that it got at its start, so for 41 s or more it went on sending to the slow node, and the new replica fetched those pieces.
+The answer to a piece now says how new the placement is, and the bank asks another node for it.
+
+**A lagging node no longer fills the window.** An upload of 100 pieces or more passes over those whose replica has twice its part of the window.
+In a test on a fake clock, a node that stands still for 15 s made an upload take 1.26 times what its link needs, and now takes under 1.05. It gains nothing if the same node is slow throughout.
+
+Commits c4827ed2 and 2a29c524 ran alternately on an idle machine of 32 cores with one disk. The second has the sums, the spare memory and [the first round's speeds](shares-by-speed.md#the-first-round), and neither change to the bank. They were not timed apart.
+The workload was `billion.toml` with 250 million parameters, 20 banks within 14 s, and `cores = [0.4, 0.8, 0.8]`, which is too little for either.
+
+| | before | after |
+| --- | --- | --- |
+| added wait, s | out of time, 43.7, 38.1 | **24.1, 33.2, 27.1** |
+| receipt wait, slowest, s | 40.7, 39.1 | 22.1, 27.5, 26.3 |
+| GB written, for 10.3 uploaded | 40.7, 40.7 | 30.3, 31.1, 31.1 |
+| GB read from the disk | 13.1, 9.9 | 8.7, 11.5, 9.2 |
+| nodes' core-seconds | 231, 193 | **265, 303, 255** |
+| a node's peak memory, MB | 1,165, 1,122 | 1,429, 1,526, 1,414 |
+
+**The nodes used more processor time, for fewer bytes.** In a profile of a like round, 45% of it was the copy into buffers, which is where fresh memory is first touched. More uploads end within 20 s now, so more pieces are cached,
+and in so short a round each buffer serves little more than one. We think that this is the cause, and did not run it with the cache off.

@@ -19,7 +19,7 @@ import (
 const askAboutAfter = 400 * time.Millisecond
 
 // Shards may also move while every node is well. The rest of an update of followedBytes or more then goes to their new
-// replicas, which would otherwise have to fetch it, and a slow node would still get it (journal/shares-by-speed.md).
+// replicas, which would otherwise have to fetch it, and a slow node would still get it (journal/large-rounds.md).
 const followedBytes = 64 << 20
 
 // marksAsker spaces out one upload's questions.
