@@ -69,6 +69,15 @@ func TestABankSendsToBothReplicasIfNodesAskAndItsLinkHasRoom(t *testing.T) {
 	}
 }
 
+func TestABankThatExpectsToSendTwiceSendsOnlyTwoPiecesOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		k, claim := busyTakers(4, quickPiece/4, func(s *uploader) { s.info.Load().ExpectTwice = true })
+		if k.upload(t, true); k.alone.Load() != int64(2*(len(claim.Pieces)-minWindow)) {
+			t.Errorf("%d copies of %d pieces went alone", k.alone.Load(), len(claim.Pieces))
+		}
+	})
+}
+
 func TestABankSendsEachPieceOnceOtherwise(t *testing.T) {
 	for name, c := range map[string]struct {
 		asking    int

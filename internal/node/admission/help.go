@@ -14,6 +14,8 @@ const (
 	helpAbove, noHelpBelow = 0.8, 0.5
 	// helpFor is how long the node goes on asking after the last sign of load.
 	helpFor = 10 * time.Second
+	// A smaller update than leastHelpedBytes would save less than the bank's handshakes with more nodes cost.
+	leastHelpedBytes = 3 << 20
 	// A pause between rounds says nothing of the load. So one of these lengths, without any piece, does not count.
 	leastPause, longestPause = 2 * time.Second, 15 * time.Minute
 )
@@ -21,6 +23,11 @@ const (
 type help struct {
 	mu              sync.Mutex
 	lookedAt, until time.Time
+}
+
+// WantsTwice reports whether the node needs help, and updates are large enough to give it.
+func (a *Controller) WantsTwice(r Round) bool {
+	return r.UpdateBytes >= leastHelpedBytes && a.NeedsHelp()
 }
 
 // NeedsHelp is asked for each piece. It reports whether the node has lately been short of processor time,

@@ -37,6 +37,14 @@ func TestANodeAsksForHelpUntilItsLoadIsFarLower(t *testing.T) {
 	})
 }
 
+func TestABusyNodeAsksOnlyForLargerUpdatesTwice(t *testing.T) {
+	a := newNode()
+	a.Supplies.Load = func() *api.Load { return &api.Load{Processor: 1} }
+	if a.WantsTwice(Round{UpdateBytes: 1e6}) || !a.WantsTwice(Round{UpdateBytes: 14e6}) {
+		t.Error("it does not go by their size")
+	}
+}
+
 func TestANodeThatWasBusyAsksAtTheStartOfTheNextRound(t *testing.T) {
 	for pause, want := range map[time.Duration]bool{time.Minute: true, 2 * longestPause: false} {
 		synctest.Test(t, func(t *testing.T) {

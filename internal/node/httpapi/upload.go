@@ -39,7 +39,8 @@ func (s *Server) begin(c *call) error {
 	if err != nil {
 		return err
 	}
-	info.Ticket, info.UpdateBytes = ticket, s.loadOf(c.round).UpdateBytes
+	load := s.loadOf(c.round)
+	info.Ticket, info.UpdateBytes, info.ExpectTwice = ticket, load.UpdateBytes, s.Admission.WantsTwice(load)
 	if queue := s.Admission.Queue(); queue != nil {
 		info.Short = queue.Short
 	}
@@ -71,7 +72,7 @@ func (s *Server) putPiece(c *call) error {
 	acks, err := s.acceptRun(c)
 	state, _ := s.Node.View.Head()
 	answer := api.Acks{Acks: acks, Placed: view.Placed(state.Rounds[c.round]), GiveWay: s.Admission.MustGiveWay(c.bank())}
-	if err == nil && s.Admission.NeedsHelp() {
+	if err == nil && s.Admission.WantsTwice(s.loadOf(c.round)) {
 		answer.Twice = s.Node.Ingest.AskForTwice(c.round, c.bank())
 	}
 	return c.sendJSON(answer, err)
