@@ -109,3 +109,20 @@ The workload was `billion.toml` with 250 million parameters, 20 banks within 14 
 
 **The nodes used more processor time, for fewer bytes.** In a profile of a like round, 45% of it was the copy into buffers, which is where fresh memory is first touched. More uploads end within 20 s now, so more pieces are cached,
 and in so short a round each buffer serves little more than one. We think that this is the cause, and did not run it with the cache off.
+
+### On twelve machines again
+
+Commit fcee6866 was on the way to 2a29c524. It had the sums and the spare memory, and neither change to the bank. Plain TCP cost these machines 3 to 6 core-seconds a GB, and two lost half their time to their hosts. Each row is one round, and the earlier figures are from other machines.
+
+| | last receipt, s | added wait: typical; slowest, s | upload, typical, s | between nodes; written; read |
+| --- | --: | --: | --: | --: |
+| healthy, before | 222 | 93.8; 93.9 | 92 | 2.26; 3.54; 3.54 |
+| healthy | 201 | 72.0; 108.8 | 56 | 1.85; 3.25; 2.78 |
+| with a kill, before | 227 | 99.8; 100.3 | | 2.32; 3.53; 4.00 |
+| with a kill | 174 | 43.8; 44.5 | 53 | 1.66; 3.01; 2.69 |
+
+**The target of 15 s is still missed.** The slowest downloads of the healthy round were at a generator that lost 60% to its host. For 90 s of each round nearly all the nodes were under 25% idle, so their processors are now the limit, and no longer one node.
+But 1.7 bytes went between them, where the second copy and the sums need 1.2. The rest is mostly what new replicas fetched, we think: the first round's shards moved six times, twice when nearly all bytes had been sent.
+In the second, the node that had been killed got a share when the last uploads were ending, and fetched 6.6 GB in the last 30 s before the close.
+
+The rule had counted entries, which in such a round lag the bytes by a minute. So a large round's shards now stay once a quarter of its banks are in and fewer than 24 are left. That has not run on separate machines.

@@ -72,7 +72,7 @@ Six nodes whose speeds differ by two did 0.67 of what equal ones would in their 
 - **The first speeds lacked the slowest nodes.** A saturated node knows its load last, so the first record had the three quick nodes and one slow one, and the two others kept their shares for 10 s more.
   The first records of two rounds on separate machines had four nodes of six, and two. A record now waits for all the nodes, for up to 6 s.
 - **A move in a rush is dear.** Nearly all of 32 uploads were under way, and the new replicas fetched about a third of the round's bytes.
-- **Nothing was known before the round.** The founders now run a plain loop for 0.4 s, all at once (`speed/rehearsal.go`). It finds slower processors, quotas and a host that is busy just then. It does not find a slower disk or link.
+- **Nothing was known before the round.** The founders now run a plain loop for a moment, all at once (`speed/rehearsal.go`). It finds slower processors, quotas and a host that is busy just then. It does not find a slower disk or link.
 
 Each row is one round of 32 banks, with `cores = [0.35, 0.7]`, on four cores of a busy machine. Equal nodes took 15.3 s.
 
@@ -83,6 +83,9 @@ Each row is one round of 32 banks, with `cores = [0.35, 0.7]`, on four cores of 
 | the same, waiting for every node's load | 21.2 | 7 | 17.7 |
 | **the rehearsal, and the usual loads** | **17.1** | before the round | 16.9 |
 
+On twelve separate machines a single rehearsal of 0.4 s misled. It gave half the speed to a node that was among the quickest in the round, and missed the two whose hosts later took half their time. The first loads corrected that after 17 s.
+The better of two now counts. So it serves machines of different sizes, and does little for those that share a host.
+
 The early move was dropped. Under a quota, a node that is not yet saturated looks as quick as any other, and one run gave the largest share to a slow node.
 
 Three things on separate machines had pointed the wrong way.
@@ -92,3 +95,15 @@ Three things on separate machines had pointed the wrong way.
 - **A standby's sums were counted twice.** A slow node becomes the standby of many shards. Its measure left that work out, and the dealer then added it. In a rush on six machines, the slowest ended half idle beside five that were full. Its speed is now scaled by its shards' roles.
 
 The wait between moves used to grow from 10 s to 40 s and 160 s, and a record that moved nothing counted too. It now stays at 30 s.
+
+## The plan's costs
+
+`sealedsum plan` still had the costs of commit c092c165. Its new ones were not measured afresh, but come from runs that are recorded here:
+
+| cost | was | is | from |
+| --- | --: | --: | --- |
+| an uploaded GB, core-seconds | 5 | 6 | [5.9 to 6.4](half-a-byte.md) on one machine, with the third disk before the receipt |
+| the slowest machines' factor | 3 | 4 | [Six machines](where-the-time-goes.md) carried 433 MB/s on the 10 cores that their hosts left, which is 23 core-seconds a GB |
+| a downloaded GB | 2 | 1 | The 3.6 of the fit above, over that factor |
+| a bank, ms | 20 | 10 | Nodes spent 2.8 core-seconds more on a GB with 10,000 banks than with 300, which is 45 ms a bank, over that factor |
+| bytes of the disk for one stored | 1.1 | 1.2 | 2.4 were written for each uploaded |

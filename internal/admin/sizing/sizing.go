@@ -20,16 +20,16 @@ import (
 
 // What work costs, in seconds of a core. docs/sizing.md has the measurements.
 const (
-	storedByteCost, servedByteCost = 2.5e-9, 2e-9
+	storedByteCost, servedByteCost = 3e-9, 1e-9
 	// bankCost is the part that does not depend on the size of an update: handshakes, signatures and the receipt.
-	bankCost = 0.02
-	// The slowest machines that were tried needed three times as long.
-	usableCores = 1.0 / 3
+	bankCost = 0.01
+	// The slowest machines that were tried needed four times as long, most of it for their network.
+	usableCores = 1.0 / 4
 	// usableRate is the part of a disk's or a link's rate that is planned with.
 	usableRate = 0.8
 	// A stored byte costs diskPerByte of a disk's rate. If a node stores over cachedUpdateBytes of each update,
 	// few of those fit in memory until their receipts, and up to half are read back.
-	diskPerByte, readBack, cachedUpdateBytes = 1.1, 0.5, 32e6
+	diskPerByte, readBack, cachedUpdateBytes = 1.2, 0.5, 32e6
 	// sumPasses is how often a round writes or reads a node's sums, at least.
 	sumPasses = 4
 	// largeCheckpoints is what a large round's sums add to each stored byte.
@@ -185,7 +185,7 @@ func (l Load) on(nodes int) Cluster {
 		ArchiveBytes: roundsPerYear * round.Replicas * float64(l.Banks) * entryBytes / float64(nodes),
 		InRate:       in, OutRate: max(in/round.ActiveReplicas, served),
 	}
-	if isLarge {
+	if partial > place.HugeFactor*place.LargeSumBytes {
 		c.OutRate = max(c.OutRate, in*(round.Replicas-1)/round.Replicas) // while all sites work, a piece is sent on twice
 	}
 	need := func(what string, use float64) {

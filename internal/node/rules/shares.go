@@ -18,6 +18,9 @@ const (
 	newsFactor = 1.3
 	// A shard's new replica must first fetch the latest pieces, which does not pay once this part of the banks is in.
 	nearlyDone = 0.85
+	// A large round's uploads and checkpoints take so long that it would fetch those of about largeBacklog banks.
+	// Its shards stay once no more are left, unless less than earlyPart of them are in.
+	largeBacklog, earlyPart = 24, 0.25
 )
 
 // NoteSpeeds records the speeds that some nodes have measured, in any one unit, and deals the open round's shards
@@ -81,7 +84,7 @@ func (s *State) ShareOut() *Change {
 // balanceOpenRound adds to c what its speeds mean for the open round, and reports whether any shard moves.
 func (s *State) balanceOpenRound(c *Change) bool {
 	r := s.Current()
-	if r == nil || r.Phase != round.Open || r.IsClosing || float64(s.ReceiptCount(r)) > nearlyDone*float64(r.Banks) {
+	if r == nil || r.Phase != round.Open || r.IsClosing || s.isTooLateToMove(r) {
 		return false
 	}
 	next := *s
@@ -101,6 +104,14 @@ func (s *State) balanceOpenRound(c *Change) bool {
 	}
 	setGroups(edited, groups)
 	return true
+}
+
+func (s *State) isTooLateToMove(r *round.Round) bool {
+	in, banks := float64(s.ReceiptCount(r)), float64(r.Banks)
+	if in > max(banks-largeBacklog, earlyPart*banks) && place.SumBytesPerNode(r) > place.LargeSumBytes {
+		return true
+	}
+	return in > nearlyDone*banks
 }
 
 // balanceNewRound deals the shards of a round that has no pieces yet, so that any replica may change.

@@ -9,13 +9,15 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/node/place"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/residue"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
 // withOpenRound has the brief's round of 48 shards, dealt equally.
 func withOpenRound(zones string, banks int) *rules.State {
 	s, r := inZones(zones), &round.Round{Number: 1, Phase: round.Open, Quorum: 2, Banks: banks, Revision: 1}
-	r.Groups, r.ResultReplicas = place.Groups(s.Nodes, banks, round.DefaultGroupBanks, 1222, 160_000)
+	r.Groups, r.ResultReplicas = place.Groups(s.Nodes, banks, round.DefaultGroupBanks, 1222, 120_000)
 	s.Newest, s.Rounds = 1, map[round.Number]*round.Round{1: r}
 	return s
 }
@@ -119,6 +121,24 @@ func TestAMoveKeepsThePiecesAndTheZonesOfEveryShard(t *testing.T) {
 	}
 }
 
+func TestShardsStayOnceTheirNewReplicasWouldFetchMoreThanIsToCome(t *testing.T) {
+	for _, test := range []struct {
+		ciphertexts, banks, lastMove int
+	}{{1222, 32, 27}, {20_000, 32, 8}, {20_000, 300, 255}, {20_000, 60, 36}, {20_000, 8, 2}} {
+		for in := test.lastMove; in <= test.lastMove+1; in++ {
+			s := withOpenRound("aaaaaa", test.banks).Copy()
+			s.Current().Params = must.Get(residue.New(residue.Literal{
+				Degree: 4096, Primes: []uint64{1099511480321}, BodyBits: 16, MaskBits: 24, Ciphertexts: test.ciphertexts,
+				MaxWeight: 1000,
+			}))
+			s.EditGroup(round.GroupID{Round: 1}, func(g *rules.Group) { g.Summary.Banks = in })
+			if hasMoved := noteSpeeds(s, 1, 2); hasMoved != (in == test.lastMove) {
+				t.Errorf("%+v: with %d banks in, shards move: %t", test, in, hasMoved)
+			}
+		}
+	}
+}
+
 func TestNoiseMovesNothingBackAndForth(t *testing.T) {
 	s, random := withOpenRound("aabbcc", 300), rand.New(rand.NewPCG(1, 2))
 	for _, speeds := range [][]float64{{1, 1, 1, 1, 1, 1}, {1, 2, 1, 2, 1, 2}, {2, 2, 2, 2, 1, 2}} {
@@ -160,7 +180,7 @@ func TestGroupsGetTheSameSpeedInAll(t *testing.T) {
 		s.Nodes[i].Speed = 60 + 60*(i%4/2)
 	}
 	r := &round.Round{}
-	r.Groups, r.ResultReplicas = place.Groups(s.Nodes, 400, round.DefaultGroupBanks, 1222, 160_000)
+	r.Groups, r.ResultReplicas = place.Groups(s.Nodes, 400, round.DefaultGroupBanks, 1222, 120_000)
 	totals := make([]int, 2)
 	for _, n := range s.Nodes {
 		totals[r.GroupsOf(n.Name)[0]] += n.Speed

@@ -18,7 +18,7 @@ import (
 // time their processors before the first, all at once, since they may share a machine (journal/shares-by-speed.md).
 const (
 	// rehearseAfter lets the last of them finish its start.
-	rehearseAfter, rehearseFor = time.Second, 400 * time.Millisecond
+	rehearseAfter, rehearseFor = time.Second, 300 * time.Millisecond
 	// So short a measure is believed only if the quickest and the slowest differ by this factor.
 	rehearsedFactor = 1.5
 	// The first node asks the others so often for their results.
@@ -40,7 +40,9 @@ func (j *Judge) rehearse(ctx context.Context) {
 	if !isNew(state) || !state.IsHeavy() || !clock.Sleep(ctx, rehearseAfter) {
 		return
 	}
-	j.rehearsal.Store(host.Rehearse(rehearseFor))
+	first := host.Rehearse(rehearseFor)
+	clock.Sleep(ctx, rehearseFor) // The better of two counts, since a host may be busy for only a moment.
+	j.rehearsal.Store(max(first, host.Rehearse(rehearseFor)))
 	for i := 0; i < rehearsalSurveys && clock.Sleep(ctx, timing.Retry) && !j.compareRehearsals(ctx); i++ {
 	}
 }
