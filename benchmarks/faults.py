@@ -36,7 +36,7 @@ QUICK_FAULTS = {
     "slow-disk": 'action = "slow-disk"\ntarget = "same-shard"',
     "starve": 'action = "starve"\ncpu_share = 0.03\ntarget = "same-shard"',
 }
-# In a round with a fault the bench keeps asking for the status, which costs a quick round much processor time.
+# In a round with a fault the bench keeps asking for the status, which adds to the processor time.
 HARMLESS = 'at = "close"\naction = "slow-link"\nlink_mb_s = 10000\ntarget = "leader"\nfor_s = 0.01'
 
 

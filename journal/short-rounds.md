@@ -125,4 +125,4 @@ Commits c092c165 and 7d20957b ran alternately on an idle machine of 32 cores, wi
 | receipt wait, s | 5.2, 3.9, 9.1 | 4.2, 3.9, 5.6 |
 | the nodes' core-seconds | 111, 88, 95 | 72, 66, 69 |
 
-Quick rounds had taken 0.33 s on another such machine. We did not find out whether the machine or a later change makes the difference.
+Quick rounds had taken 0.33 s on another such machine. [It was neither the machine nor a later change](slow-is-quiet.md#why-quick-rounds-had-gone-from-033-to-040-s).

@@ -53,6 +53,8 @@ A quick round with a kill took 0.98 to 1.58 times the processor time of a health
 
 ## What stands in the way
 
+[A later entry](slow-is-quiet.md) mends the slow links and most of the round after a fault, and has newer times.
+
 - **A pause cannot cost less than about 2.4 s** if a close follows it at once. A witness is out of reach only after 2 s, which is part of the security argument.
 - **A slow link at the ledger's leader costs 13 to 20 s,** and in one of three runs a bank missed the round. The link loses packets, so Raft's streams stall while most probes get through, and no mark can be written.
   [A patch](trials/stalled-reads.patch) has followers time a read after a slow probe. It gave 10 to 12 s. We left it out, since it could also unseat a leader that is only saturated, and we could not try that at scale.

@@ -56,8 +56,9 @@ func newPoll[T any](
 	take func(from round.NodeName, answer T, refused error), lacking func() int,
 ) *poll[T] {
 	p := &poll[T]{
-		cluster: c, retry: c.backoff(), nodes: c.nodes.names, lingers: questionLingers, awaited: map[round.NodeName]bool{},
-		tried: map[round.NodeName]bool{}, refusedBy: map[refusal.Code]round.NodeName{},
+		cluster: c, retry: c.backoff(), nodes: c.nodes.names, lingers: questionLingers,
+		awaited: map[round.NodeName]bool{},
+		tried:   map[round.NodeName]bool{}, refusedBy: map[refusal.Code]round.NodeName{},
 	}
 	p.Lacking, p.Order = lacking, func() iter.Seq[round.NodeName] { return p.order }
 	p.Ask = func(_ context.Context, name round.NodeName) (answer timed[T], err error) {

@@ -179,7 +179,7 @@ func (c *Controller) noteQueue(at round.NodeName, queue *api.Queue) {
 	}
 }
 
-// listenToNeighbours calls a jury at the first sign that a neighbour has stopped or is slow, while anything is going on.
+// listenToNeighbours calls a jury at the first sign that a neighbour has stopped or is slow, unless all is idle.
 func (c *Controller) listenToNeighbours(ctx context.Context) {
 	l, canListen := c.Peers.(Listener)
 	var wg sync.WaitGroup
@@ -206,7 +206,7 @@ func (c *Controller) listenToNeighbours(ctx context.Context) {
 			}
 			wg.Go(func() {
 				defer listening.Delete(node.Name)
-				// A signer gives a silent witness its full time from the first question, and patience may be much longer.
+				// A silent witness's time counts from the first question, which must not wait for all the patience.
 				began, roll := time.Now(), time.AfterFunc(leastPatience/2+2*l.RoundTrip(), c.Witness.CallRollAtAll)
 				isInDoubt := !c.isHeard(ctx, l, node, 2) || c.isWorthATrial(l, node, time.Since(began))
 				if roll.Stop() && isInDoubt {

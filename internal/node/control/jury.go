@@ -123,7 +123,8 @@ func (c *Controller) poll(ctx context.Context, s *rules.State, accused []round.N
 		asked = append(asked, c.View.Self)
 	}
 	// A call that is still under way is left to end, since to cut it short would cost its connection.
-	ask := unlessSilent(c, mostPatience+(echoRoundTrips+2)*timing.RoundTrip, func(ctx context.Context, juror round.Node) (*api.Opinion, error) {
+	const limit = mostPatience + (echoRoundTrips+2)*timing.RoundTrip
+	ask := unlessSilent(c, limit, func(ctx context.Context, juror round.Node) (*api.Opinion, error) {
 		if juror.Name == c.self {
 			return c.Opinion(ctx, namesOf(accused)), nil
 		}
@@ -171,7 +172,7 @@ func (c *Controller) Opinion(ctx context.Context, about []round.NodeName) *api.O
 		return !slices.Contains(about, n.Name)
 	})
 	opinion := &api.Opinion{Findings: map[round.NodeName]api.Finding{}}
-	findings := c.examineWithLinks(ctx, state, nodes, func() []api.Finding { return c.examineAsJuror(ctx, state, nodes) })
+	findings := c.examineWithLinks(ctx, state, nodes)
 	for i, node := range nodes {
 		if node.Name != c.self && !c.isJudge() {
 			continue

@@ -153,13 +153,11 @@ func (c *Controller) tryLinks(ctx context.Context, s *rules.State, nodes []round
 	}
 }
 
-// examineWithLinks is examine, and a trial of each node's link beside it. Whichever finds a fault ends the wait.
-func (c *Controller) examineWithLinks(
-	ctx context.Context, s *rules.State, nodes []round.Node, examine func() []api.Finding,
-) []api.Finding {
+// examineWithLinks is examineAsJuror, and a trial of each node's link beside it. A fault in either ends it.
+func (c *Controller) examineWithLinks(ctx context.Context, s *rules.State, nodes []round.Node) []api.Finding {
 	began := time.Now()
 	examined, tried, areSlow := make(chan []api.Finding, 1), make(chan []bool, 1), c.tryLinks(ctx, s, nodes)
-	go func() { examined <- examine() }()
+	go func() { examined <- c.examineAsJuror(ctx, s, nodes) }()
 	go func() { tried <- areSlow() }()
 	var findings []api.Finding
 	var slow []bool

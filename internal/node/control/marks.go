@@ -14,7 +14,7 @@ import (
 // A node has two marks (journal/stand-ins.md):
 //
 //   - It is quiet at once if most jurors find it away. If only some working nodes do, as across a cut, that must last,
-//     and three others must be left. So must they if most find its link slow.
+//     and three others must be left. With three left, it is also quiet if most find its link slow (links.go).
 //     It works again once it has been fit for its probation, or is needed.
 //   - It is down once most jurors have found it unfit for replace_after, and up as soon as most do not.
 
@@ -132,7 +132,8 @@ func (c *Controller) takeBack(ctx context.Context, v *verdict) {
 		slow = c.failing(ctx, slices.DeleteFunc(slices.Clone(v.accused), isExcused))
 	}
 	for _, n := range slow {
-		if c.linkTrials.foundSlow(n.Name, longestHoldUp) { // A jury has agreed, and more trials would only fill its link.
+		// A jury has found the same, and more trials would only fill its link.
+		if c.linkTrials.foundSlow(n.Name, longestHoldUp) {
 			rule := func(s *rules.State) (*rules.Change, error) { return s.MarkSlow(n.Name, n.Incarnation, true), nil }
 			change, _ := c.View.Attempt(ctx, "mark a node", rule)
 			c.logMarks(change, []round.Node{n}, "slow", true)

@@ -50,7 +50,8 @@ func TestAMarkedNodeGetsAWholeTrialOnlyOnceASmallEchoIsQuick(t *testing.T) {
 			}
 			peers := echoingPeers{fakePeers{c, 0}, x.roundTrip, x.echoTakes, new(atomic.Int64)}
 			j := New(Config{Self: name(0), View: c, Peers: peers, Log: slog.New(slog.DiscardHandler)})
-			if got := j.try(t.Context(), c.state.Nodes[1], whenMarked); got != x.want || (peers.trials.Load() > 0) != (got == passed) {
+			got := j.try(t.Context(), c.state.Nodes[1], whenMarked)
+			if got != x.want || (peers.trials.Load() > 0) != (got == passed) {
 				t.Errorf("%s: the verdict is %v after %d whole trials, want %v", what, got, peers.trials.Load(), x.want)
 			}
 		})

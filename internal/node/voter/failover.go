@@ -85,10 +85,14 @@ func (s *server) standInTurn(ctx context.Context, leader uint64, turn time.Durat
 		return
 	}
 	s.tellRaft(ctx, raftpb.MsgForgetLeader)
-	followers := slices.DeleteFunc(s.db.Members().Voters(), func(m recovery.Member) bool { return m.ID == leader })
+	followers := s.votersBut(leader)
 	if clock.Sleep(ctx, firstTurn+time.Duration(followers.Index(s.id()))*turn) && s.etcd.Lead() == 0 {
 		s.tellRaft(ctx, raftpb.MsgHup)
 	}
+}
+
+func (s *server) votersBut(id uint64) recovery.Members {
+	return slices.DeleteFunc(s.db.Members().Voters(), func(m recovery.Member) bool { return m.ID == id })
 }
 
 // probeLeader asks the leader once whether it is there. It calls overdue if the answer takes too long,
@@ -181,7 +185,7 @@ func (v *Voter) replaceLateLeader(ctx context.Context, s *server) {
 		if !s.findsLate(leader.ID) || !s.votes() {
 			return
 		}
-		followers := slices.DeleteFunc(s.db.Members().Voters(), func(m recovery.Member) bool { return m.ID == leader.ID })
+		followers := s.votersBut(leader.ID)
 		if !v.mostFindLate(ctx, leader, followers) {
 			return
 		}
@@ -232,7 +236,7 @@ func (v *Voter) FindSlow(name string) {
 // findsLate reports whether a leader has lately been slow to answer this member's probes, or to move bytes.
 func (s *server) findsLate(leader uint64) bool {
 	at, isFound := s.foundSlow.Load(leader)
-	isSlow := isFound && time.Since(at.(time.Time)) < timing.MaxStaleness // The mark that waits for it has then been tried.
+	isSlow := isFound && time.Since(at.(time.Time)) < timing.MaxStaleness // That outlasts one attempt at the mark.
 	return leader != 0 && leader != s.id() && (isSlow || s.lateLeader.Load() == leader)
 }
 
