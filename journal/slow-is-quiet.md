@@ -32,6 +32,15 @@ A juror that finds the leader slow or silent tells its own voter, and the old ru
 
 A bank's question about its third disk also gets a second call beside it now, in a short round.
 
+## Busy is not slow
+
+With no fault, no node was marked by a jury in these runs: 14 quick rounds of 100 banks with the whole cluster on two cores, a stampede of 24 updates of 200 MB on two cores,
+and quick rounds with every node's link at 8 and at 2 MB/s. In the last, the older rule for laggards set one node aside for a moment.
+
+On six saturated machines of two cores, the older trials marked a node slow for 12 s while its host took 53% of its time. Over the round it took in as much as the others.
+A trial there times a queue. So a busy node no longer tries one that stores half as much as it does, and at least 20 MB/s. That has a test, and has not run on such machines.
+The rates are means over up to 10 s, so on a saturated cluster a disk that turns slow is marked about 5 s later than before.
+
 ## Why quick rounds had gone from 0.33 to 0.40 s
 
 No commit had made them slower. **Five seconds after its start, a voter left its own member** for the next one, and came back five seconds later.

@@ -263,7 +263,7 @@ func (j *Judge) isStill(node round.Node) bool {
 // investigate tries a suspect until it passes or is marked.
 func (j *Judge) investigate(ctx context.Context, node round.Node) {
 	for failures := 1; failures <= maxFailures && j.isStill(node); failures++ {
-		if j.isCrowded(node.Name) || !j.answers(ctx, node) {
+		if j.isCrowded(node.Name) || !j.mayBeSlow(ctx, node) {
 			return
 		}
 		mark := whenSuspected

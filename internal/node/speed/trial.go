@@ -49,12 +49,20 @@ const (
 	failed
 )
 
-// answers tells a slow node from one that has stopped, which package control deals with.
-func (j *Judge) answers(ctx context.Context, node round.Node) bool {
+// mayBeSlow tells a slow node from one that has stopped, which package control deals with, and from one that keeps up.
+func (j *Judge) mayBeSlow(ctx context.Context, node round.Node) bool {
 	ctx, cancel := context.WithTimeout(ctx, 4*time.Second)
 	defer cancel()
-	_, err := j.Peers.Health(ctx, node)
-	return err == nil
+	health, err := j.Peers.Health(ctx, node)
+	return err == nil && !keepsUp(health.Load, j.Meter.Load())
+}
+
+// keepsUp reports whether a node stores many bytes, and half as many as a busy one. A trial would only time its
+// queue, and the others have no room for its work. It may still get a smaller share.
+func keepsUp(its, own *api.Load) bool {
+	const busy, manyBytesPerSecond = 0.7, 20e6
+	return its != nil && own != nil && own.Busy() >= busy &&
+		its.BytesPerSecond >= max(own.BytesPerSecond/2, manyBytesPerSecond)
 }
 
 // Failing holds one trial of each of some nodes at once, and returns those that fail. They are then suspects.
