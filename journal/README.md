@@ -57,6 +57,7 @@ Entries are not updated when later work changes a figure or [a word](places.md#o
 | [pending-entries](pending-entries.md) | how an update that is lost before its receipt is struck out, and the plan for the rest of the main path |
 | [attack-on-pending-entries](attack-on-pending-entries.md) | two lost disks at every stage, a node's kit and load against that: a delay, and no loss |
 | [attack-on-the-main-path](attack-on-the-main-path.md) | two lost disks, one kit and kept connections against the new main path: one loss, and one lock-out |
+| [attack-on-the-last-changes](attack-on-the-last-changes.md) | sending twice, one mask, the early close, slow links and planted authorities: one way to expose a bank |
 | [third-copy](third-copy.md) | how an update reaches its third disk: pushed pieces, one sum for many banks, and one statement for many receipts |
 | [main-path-as-a-whole](main-path-as-a-whole.md) | what a review of those parts together found, the seeds that ran, and why the code and the bytes did not shrink |
 | [three-disks](three-disks.md) | why a receipt and a round wait for three disks, and what that costs |

@@ -1,6 +1,6 @@
 # Changed tests: how often shards move
 
-A model made these changes.
+A model made these changes, and [another has checked them](last-changes.md).
 
 | test | change | reason |
 | --- | --- | --- |

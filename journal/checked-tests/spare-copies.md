@@ -1,6 +1,6 @@
 # Changed tests: spare copies and drained witnesses
 
-Nobody but their author has checked these yet. [The journal](../main-path-as-a-whole.md#a-spare-copy-went-on-old-reads) has the reasons.
+[Another model has checked these](last-changes.md). [The journal](../main-path-as-a-whole.md#a-spare-copy-went-on-old-reads) has the reasons.
 
 | test | the change |
 | --- | --- |

@@ -15,7 +15,7 @@ A model that wrote none of these changes has read them. The first two rows are a
 
 ## Names for an array's columns, and rounds that close early
 
-These have not been checked by anybody else yet. No assertion was changed, and no test was removed.
+[Another model has checked these](last-changes.md). No assertion was changed, and no test was removed.
 
 - `train_together` in `played_cluster.py`, and `train` in `test_trees.py`, now pass `feature_names`, since an array without them is refused.
 - The played cluster closes a round once a job's members are in, as the real one now does.

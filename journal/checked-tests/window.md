@@ -1,6 +1,6 @@
 # Changed tests: the window
 
-Nobody but their author has checked these yet. [The journal](../window.md) has the reasons.
+[Another model has checked these](last-changes.md). [The journal](../window.md) has the reasons.
 
 | test | the change |
 | --- | --- |
