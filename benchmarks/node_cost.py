@@ -65,7 +65,7 @@ def play(programs: Path, workload: Path, port: int, cores: list[int]) -> None:
         f" a GB wrote {written / gigabytes:.2f} and read {read / gigabytes:.2f}; {resident:.0f} MB resident"
     )
     sent = sum(r["bytes_up_per_bank"] / r["update_bytes"] for r in rounds) / len(rounds)
-    print(f"  the banks: {banks_seconds / gigabytes:.2f} core-s/GB with their encryption; they sent {sent:.2f}")
+    print(f"  the banks: {banks_seconds / gigabytes:.2f} core-s/GB with encryption; they sent {sent:.2f}")
     for r in rounds:
         wait = r["receipt_wait_s"]
         print(

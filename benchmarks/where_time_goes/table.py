@@ -109,8 +109,9 @@ def print_limit(report: Json, nodes: Iterable[Samples], options: argparse.Namesp
 
 
 def print_round(
-    report: Json, phases: dict[str, list[float]], nodes: dict[str, Samples], opened: float
+    report: Json, played: list[Json], nodes: dict[str, Samples], opened: float, opened_ns: int
 ) -> None:
+    phases = bank_phases(played, opened_ns)
     published = min(phases["banks had the manifest"], default=0) + opened
     ninety = quantile(phases["banks had a receipt"], 0.9)
     for name, counters, since in [
@@ -147,11 +148,11 @@ def print_round(
     )
     uploaded = report["banks_in"] * report["update_bytes"] / 1e9
     came, _, written, read = map(sum, zip(*map(gigabytes, nodes.values()), strict=True))
-    from_banks = uploaded + report["unfinished_bytes"] / 1e9
+    from_banks = sum(t["up_bytes"] for part in played for t in part["traffic"]) / 1e9
     spent = sum(total(samples, "node", "") for samples in nodes.values()) / 100
     print(
         f"\n{report['banks_in']} banks were in, and {len(report['left_out'])} left out. "
-        "For each byte uploaded, "
+        f"For each byte uploaded, the banks sent {from_banks / uploaded:.2f}, "
         f"{(came - from_banks) / uploaded:.2f} went between nodes, {written / uploaded:.2f} were written and "
         f"{read / uploaded:.2f} read. The nodes spent {spent / uploaded:.1f} core-seconds on a GB."
     )
@@ -184,7 +185,7 @@ def main() -> None:
         }
         print(f"\n## Round {report['round']}, which took {took:.1f} s")
         print_limit(report, nodes.values(), options)
-        print_round(report, bank_phases([r["rounds"][at] for r in records], opened_ns), nodes, opened)
+        print_round(report, [r["rounds"][at] for r in records], nodes, opened, opened_ns)
 
 
 if __name__ == "__main__":
