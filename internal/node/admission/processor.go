@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"runtime"
 	"runtime/metrics"
 	"sync"
 	"time"
@@ -56,7 +57,9 @@ func (p *Processor) look() {
 	if since < lookEvery {
 		return
 	}
-	sample := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
+	sample := []metrics.Sample{
+		{Name: "/sched/goroutines/runnable:goroutines"}, {Name: "/sched/goroutines/running:goroutines"},
+	}
 	metrics.Read(sample)
 	isQueued := sample[0].Value.Uint64() > 0
 	p.lookedAt, p.queues = time.Now(), p.queues+1
@@ -66,7 +69,9 @@ func (p *Processor) look() {
 	if since > shortFor {
 		p.queued = 0
 	}
-	if p.queued -= p.queued / busyLooks; isQueued {
+	// Among many cores, some goroutine is nearly always on its way to an idle one.
+	areAtWork := 2*sample[1].Value.Uint64() >= uint64(runtime.GOMAXPROCS(0))
+	if p.queued -= p.queued / busyLooks; isQueued && areAtWork {
 		p.queued += 1.0 / busyLooks
 	}
 	if p.queued > 0.5 {
