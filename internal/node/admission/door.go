@@ -266,6 +266,10 @@ func (d *door) letIn() {
 	if l.strain <= 1 && l.link != nil && l.link.places == 0 {
 		d.letScoutIn(l.link)
 	}
+	d.pollLater()
+}
+
+func (d *door) pollLater() {
 	if d.hasLine = len(d.line) > 0; !d.isPolled && len(d.line)+len(d.window.underWay) > 0 {
 		d.isPolled = true
 		time.AfterFunc(doorPoll, d.poll)
@@ -285,8 +289,13 @@ func (d *door) letScoutIn(link *linkLimit) {
 func (d *door) poll() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.isPolled = false
-	d.letIn()
+	if d.isPolled = false; d.hasLine {
+		d.letIn()
+		return
+	}
+	// Places come back only while banks wait. So without a line, a moment's strain must not take any away.
+	d.window.review(showWithin + d.measure().startTime)
+	d.pollLater()
 }
 
 // hasLastingLine is false for a rush that is soon through.

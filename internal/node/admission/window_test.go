@@ -185,6 +185,19 @@ func TestUploadsThatAreSentTwiceHaveTwiceTheTimeAndTheWindow(t *testing.T) {
 	})
 }
 
+func TestTimingAnUploadCostsADoorWithNoLineNoPlace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, v, began := newNode(), visit("alder", large, ""), time.Now()
+		v.Progress = func() (int, bool) { return 0, time.Since(began) < 3*time.Second }
+		awaitTicket(t.Context(), a, v)
+		keepShut(a)()
+		time.Sleep(time.Minute)
+		if _, places := a.door.count(); places != firstPlaces {
+			t.Errorf("it has %d places", places)
+		}
+	})
+}
+
 func TestTheWindowWidensStepByStepOnceTheNodesAreCalm(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var w window
