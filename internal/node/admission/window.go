@@ -156,11 +156,13 @@ func (w *window) count(entries int) {
 
 // allow returns how many uploads one of some doors may have under way, if its line gives it some weight.
 func (w *window) allow(isBusy bool, doors int, weight float64) int {
-	sends := max(w.sends, 1)
+	sends, uploads := max(w.sends, 1), 1
 	for _, p := range w.underWay {
-		sends = max(sends, p.sends())
+		if p.stored > 0 {
+			sends, uploads = sends+p.sends(), uploads+1
+		}
 	}
-	size := max(w.entriesInTime()/float64(max(doors, 1)), leastWindow) * sends
+	size := max(w.entriesInTime()*sends/float64(uploads*max(doors, 1)), leastWindow)
 	if isBusy {
 		w.busyAt = time.Now()
 	}

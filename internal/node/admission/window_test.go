@@ -175,12 +175,17 @@ func TestUploadsThatAreSentTwiceHaveTwiceTheTimeAndTheWindow(t *testing.T) {
 		began := time.Now()
 		w.begin(&visitor{bank: "alder", round: 1, progress: func() (int, bool) { return 0, time.Since(began) < 2*once }})
 		w.noteStored("alder", 1, true)
-		if size := w.allow(true, groupDoors, 1); size != 2*leastWindow {
-			t.Errorf("the window is %d", size)
+		if size := w.allow(true, groupDoors, 1); size != leastWindow {
+			t.Errorf("before any upload has been timed, the window is %d", size)
 		}
 		time.Sleep(2 * once)
 		if w.review(0); w.quickest != once {
 			t.Errorf("the quickest time is %s", w.quickest)
+		}
+		w.sends, w.timed = 2, firstTimed
+		w.counts = []entryCount{{began, 1}, {time.Now(), 1 + 4*groupDoors}}
+		if size := w.allow(true, groupDoors, 1); size != windowTimes*4 {
+			t.Errorf("each door's banks get four entries in the time of an upload, and its window is %d", size)
 		}
 	})
 }
