@@ -64,7 +64,13 @@ It gained nothing that these runs can show, so it was left out. We did not count
 | other option | verdict, by argument |
 | --- | --- |
 | Always wait for eight banks, or 3 s | It saves about 0.1 written at the brief's rate, and adds up to 1 s to receipts whose 99th percentile is already near its target of 5 s |
-| The two replicas sign each checkpoint, and store only every third | They have the pieces anyway, so it would save 0.13 written and cost no time. But every rule takes a report to mean a file on that disk. This is the next step |
+| The two replicas sign each checkpoint, and store only every third | They have the pieces anyway, so it would save 0.13 written and cost no time. But every rule takes a report to mean a file on that disk. [We did not build it](#a-sum-that-is-signed-and-not-stored) |
+
+### A sum that is signed and not stored
+
+The rules could bear it. Such a report would mean what a replica's word means in `saveByPieces`: this disk has an earlier saved sum and all the later pieces. A node deletes pieces only for a sum on its own disk, so that would not change.
+But the standby copies the sum after both have signed, while their running sums move on. So each replica would need a second copy of all its sums in memory. It would also keep three times as many pieces, and a drain would need a stored sum after the last entry.
+That changes the limits on memory and the plan for the disks, for 5% of the bytes written and no time. We left it, and **2.4 is still missed at the brief's rate**, where six machines wrote 2.52.
 
 ## The size of the code
 
@@ -75,8 +81,19 @@ A search for code that only tests call found four small functions.
 The mark, a bank's receipt, the publication, the retirement, the drain, the deletions and the metric all ask `custody` now. The metric was to become the age of the oldest pending entry.
 It stays as it is, since that would no longer show a disk that has lost a saved one. `peers.First` and the bank's polls run on `quorum`. `peers.All` asks every node at once and has no second calls, so it stays too.
 
-What could still go is each a mechanism with tests of its own: `fold/stuck.go` once three nodes need no other remedy, the mark `slow` beside `quiet`, and the bank's second way of adding up the disks' answers.
-Together they are under 1,000 lines.
+We then looked again at what we had thought could go. With sending twice, the trial of links and the moves of large rounds, the same packages have 23,055 lines at ad2d0d03.
+
+| candidate | verdict |
+| --- | --- |
+| Two lists of the writes under way, in `blobs` | One has gone. Both found a write that hangs for a minute |
+| A moved result that is sent back | Gone, [with a loss](#a-spare-copy-went-on-old-reads) |
+| `fold/stuck.go` | It stays. Nothing else marks a node that answers probes and cannot make calls, and three nodes would wait for it for ever |
+| The bank's `addsUp` | It stays, with 14 lines. It ends the wait when no one node reaches both the bank and all the replicas |
+| `peers.All` | It stays, with 16 lines. On `quorum` each of its callers would be longer |
+| The spare sums in memory | They stay. A small cluster can still publish from two disks |
+
+A search for six lines or more that stand twice found five pairs that touch these packages, and none was logic worth sharing. So only the loss of a feature would bring the count under 19,192.
+[The architecture](../docs/architecture.md) does have fewer steps: five for a round where it had seven, and six for an update where it had eight.
 
 ## 20,000 seeds on one commit
 
@@ -91,6 +108,22 @@ Main seeds 97000001 to 97020000 then ran on commit 7d20957b, in seven minutes of
 | 97007993 | A closed round waited for one node's third copy | Open, as [bug 587](bugs/587-four-seeds-of-the-final-check.md#the-waits). Nothing was stuck: three nodes went at the pace of a very slow disk |
 
 A change to the code gives a seed another trace. So we put the witnesses' fixes alone into that commit, where they change nothing before the drain, and the three seeds passed.
+
+### Seeds of every kind
+
+`make seeds` now divides its seeds among all the kinds. These ran after the fixes, while other work landed. All the failures above had come from scenarios with nearly every kind of fault, at most 1 s apart, so we also ran such seeds alone and call them harsh.
+
+| commit | ordinary | harsh | with runs | key holders | differences, or both | liars | voters | failed |
+| --- | --: | --: | --: | --: | --: | --: | --: | --- |
+| bd257eee and just before | 1,000 | | 10 | 60 | 100 | 319 | 500 | none |
+| de2c92cf | 830 | | 5 | 60 | 50 | 57 | 250 | none |
+| 7629f518 | | 1,833 | | | | | | none |
+| 4ece55a4 | | 1,855 | | | | | | 98405348 |
+| 2ed95cac | 1,245 | | 7 | 90 | 74 | 83 | 375 | none |
+| 315c1a2c and 2adb7b01 | | 1,447 | 100 | | | | | none |
+
+In 98405348 the oracle was wrong. It counted a sum that a strike had voided as something that a drained node was trusted with.
+Two of the voters' three runs broke no promise but still failed, since none of their few seeds came to a snapshot.
 
 ## A spare copy went on old reads
 

@@ -217,6 +217,8 @@ func (o *oracle) isIrreplaceable(v *drive, it *item) bool {
 	}
 	return len(it.keepers) > 1 && o.isNeeded(it) && !slices.ContainsFunc(o.w.machines, func(m *machine) bool {
 		_, mayShed := m.mayShed(it)
+		// A node answers for its copy again once it has decided to keep it.
+		mayShed = mayShed && !slices.Contains(m.process.node.Blobs.HeldResults(it.round, nil), it.hash)
 		return m.drive != v && m.drive.keeps(it.hash) && !mayShed
 	})
 }
