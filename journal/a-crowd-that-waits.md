@@ -88,6 +88,13 @@ On one machine, 2,000 banks sent 2.3 MB each within 30 s to three nodes that sha
 
 So it saves a fifth of the writes, and hardly any time where packets are cheap.
 
+Then 1,200 banks with tiny updates came to six nodes, and one node was paused for 12 s. These are one run each, on four busy cores.
+
+| | before | after |
+| --- | --: | --: |
+| paused amid the uploads: the wait for a receipt, p99; longest, s | 3.1; 4.6 | 1.5; 2.6 |
+| paused at the close: the added wait, p99, s | 3.6 | 1.2 |
+
 ## The last manifests
 
 One bank in a hundred got its manifest 12 to 30 s after the others. That had two causes.
@@ -102,6 +109,7 @@ We did not let the lab's banks share that work, because it is the real client's 
 ## What stands in the way
 
 **The nodes cannot take the bytes in.** Each must receive 23 GB, since every piece goes to two disks. They took 110 to 180 MB/s, where plain TCP gave about 200. So the round needs 115 s of plain TCP alone, and the banks have 135 s to arrive.
+A node took about 55 MB/s of updates here, and 63 to 72 MB/s with Harrowgate's 300 banks. So all that comes with the number of banks is now worth a quarter at most, and the target needs a third more.
 
 | what else we found | its worth | why it stays |
 | --- | --- | --- |

@@ -43,6 +43,8 @@ A bank tells a node the hash of the last mask that this node sent. So it gets on
 On six separate machines, 300 banks downloaded in **2.8 s**, where they had needed 6.1. That is one run of each, and the later commit has other changes to the uploads. The bytes fell to 0.43 and the time to 0.46, so the nodes are still the limit.
 [harrowgate-download.toml](../workloads/harrowgate-download.toml) has that download in rounds of ten seconds.
 
+Encryption needs five transforms for a pair in place of eight. In three alternating runs on one core of a busy machine, 5 million values took 338, 348 and 379 ms, from 515, 476 and 467.
+
 Shards are now only 300 KB, so we tried asking for three at a time. On one machine the nodes' time for a round was 22.7 and 23.1 core-seconds with that, and 22.8 and 22.2 without. It was left out.
 
 The low bits of the body would save a third of what is left. They would also let nodes learn whether a step was large, as they do in `compact`, and the targets no longer need them.
