@@ -298,6 +298,9 @@ func TestANodeCannotAskForCiphertextThatWasNeverSentWhileTheBankDownloadsItsRoun
 
 		var pieces, downloads, lies atomic.Int64
 		info.Lacking = []int{0}
+		// A bank asks what is lacking once its download has stood still for 18 s. It has given up its first request
+		// by then, so a later one must get through.
+		heldUntil := sync.OnceValue(func() time.Time { return time.Now().Add(20 * time.Second) })
 		w.intercept(func(e *exchange) {
 			rest, isOfRound := strings.CutPrefix(e.URL.Path, "/v1/rounds/1")
 			switch isLiar := e.URL.Hostname() == nodeName(0); {
@@ -307,8 +310,9 @@ func TestANodeCannotAskForCiphertextThatWasNeverSentWhileTheBankDownloadsItsRoun
 				lie := *info
 				if downloads.Load() == 0 { // To call the round open now would only keep the bank waiting.
 					lie.Phase = round.Published
+				} else {
+					lies.Add(1)
 				}
-				lies.Add(1)
 				e.reply(must.Get(json.Marshal(lie)))
 			case isLiar && strings.HasPrefix(rest, "/pieces/"):
 				pieces.Add(1)
@@ -317,7 +321,7 @@ func TestANodeCannotAskForCiphertextThatWasNeverSentWhileTheBankDownloadsItsRoun
 				e.refuse(refusal.New(refusal.NotHeld, "send it"))
 			case e.Method == http.MethodGet && strings.HasPrefix(rest, "/shards/"):
 				downloads.Add(1)
-				time.Sleep(20 * time.Second) // A bank asks what is lacking once its download has stood still for 18 s.
+				time.Sleep(time.Until(heldUntil()))
 				e.deliver()
 			default:
 				e.deliver()

@@ -105,3 +105,4 @@ A test that was wrong may be replaced only by one as strict, and somebody else m
 - [Changed tests: how often shards move](moves-of-shards.md)
 - [Changed tests: the window](window.md)
 - [Changed tests: the last large changes](last-changes.md)
+- [Changed tests: a download that is held](a-held-download.md)
