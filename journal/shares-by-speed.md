@@ -72,7 +72,7 @@ Six nodes whose speeds differ by two did 0.67 of what equal ones would in their 
 - **The first speeds lacked the slowest nodes.** A saturated node knows its load last, so the first record had the three quick nodes and one slow one, and the two others kept their shares for 10 s more.
   The first records of two rounds on separate machines had four nodes of six, and two. A record now waits for all the nodes, for up to 6 s.
 - **A move in a rush is dear.** Nearly all of 32 uploads were under way, and the new replicas fetched about a third of the round's bytes.
-- **Nothing was known before the round.** The founders now run a plain loop for a moment, all at once (`speed/rehearsal.go`). It finds slower processors, quotas and a host that is busy just then. It does not find a slower disk or link.
+- **Nothing was known before the round.** The founders now run a plain loop for a moment (`speed/rehearsal.go`). It finds slower processors, quotas and a host that is busy just then. It does not find a slower disk or link.
 
 Each row is one round of 32 banks, with `cores = [0.35, 0.7]`, on four cores of a busy machine. Equal nodes took 15.3 s.
 
@@ -84,7 +84,17 @@ Each row is one round of 32 banks, with `cores = [0.35, 0.7]`, on four cores of 
 | **the rehearsal, and the usual loads** | **17.1** | before the round | 16.9 |
 
 On twelve separate machines a single rehearsal of 0.4 s misled. It gave half the speed to a node that was among the quickest in the round, and missed the two whose hosts later took half their time. The first loads corrected that after 17 s.
-The better of two now counts. So it serves machines of different sizes, and does little for those that share a host.
+So it serves machines of different sizes, and does little for those that share a host.
+
+A wrong rehearsal harms equal nodes, so we tried three ways to repeat it. The cells are the seconds until the close, in the same rounds as above, with banks that follow moves and send twice. Unequal and equal nodes ran alternately.
+
+| what counts | unequal | equal | what it found |
+| --- | --- | --- | --- |
+| the better of two, all nodes at once | 15.3, 19.1, 18.6, 14.3, 15.9, 14.8 | 16.7, 17.5, **24.5**, 16.9, 14.3, 14.4 | Once, equal nodes differed by 2.6, probably because they took the cores from each other |
+| the best of six of 0.2 s, at random times | 20.8, 17.1 | 15.4, 14.0 | The slow nodes seemed up to 45% too quick |
+| **the second best of five of 0.3 s, at random times** | 17.0, 14.8 | 15.1 | Every node within 4% of its part |
+
+By the medians, unequal nodes do 0.95 of what equal ones do with the last, where the aim was 0.9. Its worse run gives 0.89, and these are few runs on a busy machine.
 
 The early move was dropped. Under a quota, a node that is not yet saturated looks as quick as any other, and one run gave the largest share to a slow node.
 

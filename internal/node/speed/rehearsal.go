@@ -3,6 +3,7 @@ package speed
 import (
 	"context"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -15,14 +16,17 @@ import (
 )
 
 // To move a shard within a round costs the pieces that are under way. So the founders of a cluster with heavy rounds
-// time their processors before the first, all at once, since they may share a machine (journal/shares-by-speed.md).
+// time their processors before the first (journal/shares-by-speed.md).
 const (
 	// rehearseAfter lets the last of them finish its start.
-	rehearseAfter, rehearseFor = time.Second, 300 * time.Millisecond
+	rehearseAfter, rehearseFor = time.Second / 2, 300 * time.Millisecond
+	// The second best of so many attempts counts, since other work may slow one, and a quota may let one burst through.
+	// They come at random times, because the nodes may share a machine.
+	attempts, longestPause = 5, 2 * rehearseFor
 	// So short a measure is believed only if the quickest and the slowest differ by this factor.
 	rehearsedFactor = 1.5
 	// The first node asks the others so often for their results.
-	rehearsalSurveys = 8
+	rehearsalSurveys = 24
 )
 
 // Rehearsal is what this node has measured in that way, or 0.
@@ -40,9 +44,12 @@ func (j *Judge) rehearse(ctx context.Context) {
 	if !isNew(state) || !state.IsHeavy() || !clock.Sleep(ctx, rehearseAfter) {
 		return
 	}
-	first := host.Rehearse(rehearseFor)
-	clock.Sleep(ctx, rehearseFor) // The better of two counts, since a host may be busy for only a moment.
-	j.rehearsal.Store(max(first, host.Rehearse(rehearseFor)))
+	results := make([]int64, attempts)
+	for i := 0; i < attempts && clock.Sleep(ctx, rand.N(longestPause)); i++ {
+		results[i] = host.Rehearse(rehearseFor)
+	}
+	slices.Sort(results)
+	j.rehearsal.Store(results[attempts-2])
 	for i := 0; i < rehearsalSurveys && clock.Sleep(ctx, timing.Retry) && !j.compareRehearsals(ctx); i++ {
 	}
 }
