@@ -43,6 +43,9 @@ A bank tells a node the hash of the last mask that this node sent. So it gets on
 On six separate machines, 300 banks downloaded in **2.8 s**, where they had needed 6.1. That is one run of each, and the later commit has other changes to the uploads. The bytes fell to 0.43 and the time to 0.46, so the nodes are still the limit.
 [harrowgate-download.toml](../workloads/harrowgate-download.toml) has that download in rounds of ten seconds.
 
+On twelve nodes in three sites, a healthy round **still added 6.2 s, against a target of 5**, on noisier machines than the 5.6 s before. The nodes are no longer its limit, since about half of them sent under 130 MB/s.
+Seven generators had ended their downloads within 3.7 s of the first manifest, and the eighth needed 6.4 s. All were 52 to 80% busy. So that figure is mostly one machine of the lab's, and needs a run with more generators.
+
 Encryption needs five transforms for a pair in place of eight. In three alternating runs on one core of a busy machine, 5 million values took 338, 348 and 379 ms, from 515, 476 and 467.
 
 Shards are now only 300 KB, so we tried asking for three at a time. On one machine the nodes' time for a round was 22.7 and 23.1 core-seconds with that, and 22.8 and 22.2 without. It was left out.
