@@ -37,13 +37,37 @@ These are six two-core machines, to which all 300 banks of 200 MB came at once. 
 | without it, and with [the door's window](window.md) | 378 | 1.10 | 1.17; 0.94 | 9.4 |
 | with both, commit 69c2f524 | **404** | 1.82 | 0.44; 0.31 | 8.8 |
 
-**That is 1.41 times c092c165, and the aim of twice is missed.** The hosts took more time in the last run's first 50 s, after which it ran at about 480 MB/s. That commit also lets the cache borrow for uploads of up to 40 s, and has a later window, so the last two rows differ by more than this design.
+**That is 1.41 times c092c165, and the aim of twice is missed.** The hosts took more time in the last run's first 50 s, after which it ran at about 480 MB/s. A later pair gave 410 MB/s for commit 8051bc88 and 261 for c092c165, which is 1.57 times. That commit also lets the cache borrow for uploads of up to 40 s, and has a later window, so the last two rows differ by more than this design.
 Harrowgate itself then met its target on those machines, with an added wait of 3.7 s, and of 5.2 s with a node killed. Its banks sent 355 MB each, on average, for an update of 200.
 
 The nodes' outgoing bytes fell from 82 GB to 32, but carrying packets still took 35% of the machines' time. It is the incoming bytes that are dear there, and two disks need two of those whoever sends them.
 The hosts took 18%, and 15% was idle behind shut doors. Of the node's own 29%, system calls were 18%, copying 14%, decrypting 12%, BLAKE3 11%, the sum and the fingerprint 8%, answering the sampler 4% and encrypting 3%.
 
-## On one machine
+## Against c092c165 on one machine
+
+That commit and 98be087b ran alternately, three times each, on 32 virtual cores with no other work. The three workloads ran side by side on one disk, as in [the earlier entry](half-a-byte.md#the-measurement), and every sum was checked.
+This host was slower than that day's: c092c165 needed 16 core-seconds for a GB, and not 9. The later commit has other changes too, such as smaller downloads and the door's window.
+
+| | c092c165 | 98be087b | ratio of the medians | aim |
+| --- | --- | --- | --: | --: |
+| `node-standard`: the nodes' core-s/GB | 15.96, 15.56, 15.81 | 9.26, 11.77, 8.36 | **0.59** | 0.5 |
+| the banks' core-s/GB, with their encryption | 15.5, 12.8, 12.8 | 11.3, 12.0, 10.0 | 0.89 | |
+| what the banks sent, in updates | 1.01 | 1.71, 1.63, 1.76 | | |
+| GB read for a GB | 1.45, 1.44, 1.37 | 0.29, 0.44, 0.31 | | 0.3 GB |
+| MB resident | 781, 803, 820 | 1,029, 1,037, 998 | | |
+| `node-compact`: the nodes' core-s/GB | 16.89, 16.53, 16.46 | 10.63, 13.15, 9.83 | **0.64** | 0.5 |
+| the banks' core-s/GB, with their encryption | 33.3, 30.2, 28.2 | 29.9, 31.5, 25.5 | 0.99 | |
+| what the banks sent, in updates | 1.01 | 1.83, 1.87, 1.80 | | |
+| `steady`: the nodes' core-s | 45.6, 39.8, 36.9 | 31.3, 36.4, 27.6 | **0.79** | 0.55 |
+| the rest of that run, which is mostly the banks | 57.5, 48.1, 46.8 | 46.0, 50.2, 42.2 | 0.96 | |
+| what the banks sent, in updates | 1.00 | 1.00 | | |
+
+**All three aims are missed.** The first two ratios were 0.69 and 0.82 before. The third was 0.69, and single pairs here gave 0.69 to 0.91, so we cannot tell whether it has risen.
+The banks' processor time does not show what the second copy costs them, since encryption is most of it. What they pay is traffic.
+
+`steady` is a quiet cluster, so it never asks, and this design gains it nothing. Its profile is flat. The scheduler and Go's monitor take 13%, the ledger about a tenth, copying and the first touch of memory 8%, the cipher 6% and handshakes 5%.
+
+## This design by itself
 
 Nodes and banks shared four cores of a busy machine, and each figure is one run. The first two rows compare with commit c4827ed2, and the others with the same code, made never to ask.
 
