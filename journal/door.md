@@ -1,5 +1,7 @@
 # A bank that waits costs almost nothing
 
+**Since then:** A busy node also bounds [the uploads between its door and their entries](window.md).
+
 This replaces the gate of [overload.md](overload.md). Tickets, probes and meters ([admission.md](admission.md)) remain.
 
 ## The problem

@@ -107,6 +107,8 @@ To hold each checkpoint back until the last one was saved gave 6.
 
 ### Saving goes before admitting
 
+**Since then:** [A window](window.md) has replaced this rule.
+
 A trace of the starved nodes showed where those seconds go. The replicas mostly stored their sums within a second of each other, and no checkpoint waited for its spacing.
 But from the stored sums to the mark took 3 to 6 s: the replicas' reports, the standby's copy, its report and the mark follow one another, and each shares the processor with new uploads. An entry waits for up to two such cycles.
 
