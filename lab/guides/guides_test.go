@@ -118,10 +118,14 @@ func TestNewAuthorities(t *testing.T) {
 	g.says("let the rounds that are open now publish first")
 	f.roundsGoOn()
 
-	f.run(g.command("sealedsum cert retire"))
+	fingerprint := f.find(`fingerprint is now ([0-9A-Z-]+)`, f.run(g.command("sealedsum cert retire")))
 	g.says("Back up `kits/authority` again")
 	f.run("cp -Rp kits/authority authority-backup")
 	trustEverywhere()
+	g.says("have it read out the authority's fingerprint")
+	for _, kit := range f.kits("banks/*") {
+		f.find("fingerprint is "+fingerprint, f.run(g.command("sealedsum cert show")+" --kit KIT", "KIT", kit))
+	}
 
 	serials := func() [][]string {
 		status := f.run(g.command("sealedsum status") + " --kit olga")
