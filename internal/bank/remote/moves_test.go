@@ -65,7 +65,8 @@ func (n *oneOfTwelve) PutRun(ctx context.Context, _ round.Number, _ string, run 
 
 // upload returns how many times as long it took as the link needs.
 func (w *twelve) upload(t *testing.T) float64 {
-	s, began := newUploader(NewIn(w, Pinned{}, w.info.Nodes).newTransfer(w.info, nil), Upload{Round: 1, Source: w}), time.Now()
+	c, began := NewIn(w, Pinned{}, w.info.Nodes), time.Now()
+	s := newUploader(c.newTransfer(w.info, nil), Upload{Round: 1, Source: w})
 	must.Do(s.run(t.Context(), s.allShards(), window{usualWindow, usualWindow}, s.sendPiece))
 	return float64(time.Since(began)) / float64(pieceTime) / float64(len(w.info.PieceReplicas))
 }

@@ -33,7 +33,8 @@ func TestALoadIsKnownOnlyWhileThereIsWork(t *testing.T) {
 			if (load != nil) != (i >= leastSamples) {
 				t.Fatalf("after %d s the load is %+v", i, load)
 			}
-			want := api.Load{Seconds: float64(min(i-1, spanSamples)), BytesPerSecond: 20e6, Processor: 0.5, Disk: 0.5, Link: 0.2}
+			want := api.Load{BytesPerSecond: 20e6, Processor: 0.5, Disk: 0.5, Link: 0.2}
+			want.Seconds = float64(min(i-1, spanSamples))
 			if load != nil && *load != want {
 				t.Fatalf("the load is %+v", load)
 			}

@@ -60,7 +60,8 @@ func haveAllJoined(s *rules.State) bool {
 
 // isNew is false once a round has published, a node has restarted, or speeds are known from real work.
 func isNew(s *rules.State) bool {
-	return s.Latest == 0 && !slices.ContainsFunc(s.Nodes, func(n round.Node) bool { return n.Incarnation > 1 || n.Speed != 0 })
+	isOld := func(n round.Node) bool { return n.Incarnation > 1 || n.Speed != 0 }
+	return s.Latest == 0 && !slices.ContainsFunc(s.Nodes, isOld)
 }
 
 // compareRehearsals returns false while it lacks some node's result.
