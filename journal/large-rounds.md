@@ -125,4 +125,10 @@ Commit fcee6866 was on the way to 2a29c524. It had the sums and the spare memory
 But 1.7 bytes went between them, where the second copy and the sums need 1.2. The rest is mostly what new replicas fetched, we think: the first round's shards moved six times, twice when nearly all bytes had been sent.
 In the second, the node that had been killed got a share when the last uploads were ending, and fetched 6.6 GB in the last 30 s before the close.
 
-The rule had counted entries, which in such a round lag the bytes by a minute. So a large round's shards now stay once a quarter of its banks are in and fewer than 24 are left. That has not run on separate machines.
+The rule had counted entries, which in such a round lag the bytes by a minute. So a large round's shards now stay once a quarter of its banks are in and fewer than 24 are left.
+
+Commit ad2d0d03 has that rule and both changes to the bank. On twelve other machines, of which one lost half its time, its healthy round **published after 166.6 s**, against 203 s and 225 s above. With 39 s for the download, that is an added wait of about 36 s (*estimated*).
+For each uploaded byte, 1.37 went between nodes, 2.74 were written and 1.72 read, the download included. A generator's process was killed before the second round, so the run has no report: its sums were not checked, and no kill was played.
+
+**What stands in the way.** For a minute at the peak most nodes were 5 to 25% idle, with their shares in step with their speeds. So the twelve carry less than the 730 MB/s that the banks offer, and the uploads end about 20 s late.
+The last 15 s or so go to the last uploads, a checkpoint, its copy and the results, one after another. The results could be made while the standby copies the last sum.
