@@ -29,9 +29,10 @@ Nothing was found by reading.
 ## Sending twice
 
 The rules for a commit have not changed, and the ingest's own test has different bytes, one copy and the same replica twice. But banks send twice only to busy nodes, in rounds of over 128 MiB, so the campaigns, most cases,
-and all but a few seeds of the simulation never do. These runs therefore had a build in which **every bank sends every piece twice, and no node pushes a third copy** unless the round is huge.
+and all but a few seeds of the simulation never do. Most of these runs therefore had a build in which **banks send twice whenever they can, and no node pushes a third copy** unless the round is huge.
 
-The results are in [the check of the promises](promise-checks.md).
+Nothing was lost or miscounted in three campaigns, 600 seeds of the simulation, or 17 losses of two disks. Banks were killed in mid-upload, and some then sent other bytes.
+Four more losses came while saturated nodes asked for the second copy by themselves. [The check of the promises](promise-checks.md) has the runs.
 
 ## Slow links, the window and first speeds
 

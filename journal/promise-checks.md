@@ -2652,3 +2652,45 @@ All the others passed. So did `TestLiars`, with 400 seeds. Its variants had not 
 
 **Not run:** about half of the cases, among them Harrowgate's, those of Python and those with an existing etcd; the release; short certificates; the voters' simulation; and backups in S3.
 No power was cut at a bank, and no bug was planted to try the new cases. §A20 and §Q11 were not checked.
+
+## After sending twice, one mask and the window, from 2a012cfa to 59458007
+
+A model that wrote none of those made these runs, after [its attack on them](attack-on-the-last-changes.md). **This was a small check, and not the whole one.**
+No sum was wrong, no receipt was lost, and no check found a violation. The clusters were in memory (tmpfs), on four cores of a machine whose load was 30 to 100, so the runs had few episodes.
+
+"All twice" is a build in which banks send to both replicas whenever those are well, and no node pushes a third copy unless the round is huge. "Counted" is one that only counts the requests that go twice.
+
+| seed | commit | recording run | rounds | faults | calls | sent twice |
+| --- | --- | --- | --- | --- | --- | --- |
+| 101301 | 59458007 | `--nodes 5 --profile standard --edges 0.5` | 44 | 9 | 3,642 | |
+| 101302 | 59458007, all twice | `--nodes 7 --groups 2 --profile standard`, with only faults of nodes, disks and banks' state | 54 | 55 | 4,638 | 1,347 |
+| 101303 | 59458007 | `--nodes 3 --holders 4 --disasters 0.3` | 35 | 10 | 3,477 | |
+| 101304 | 59458007 | `--nodes 5 --models cards counts`, whose one episode was `new-authorities` | 159 | 10 | 10,745 | |
+| all | | | 292 | 84 | 22,502 | |
+
+Each run's checks caught all 35 doctored records. Of the 55 faults of 101302, 46 were damage to a bank's state. In 101303, key holders refused two rounds after an override, which the check excuses.
+
+| seed | commit | campaign | rounds | faults | sent twice |
+| --- | --- | --- | --- | --- | --- |
+| 101201 | 2a012cfa, all twice | `--nodes 5 --harsh --profile standard` | 24 | 40 | 854 |
+| 101202 | 2a012cfa, all twice | `--nodes 3 --liar` | 8 | 35 | 220 |
+| 101203 | 2a012cfa, all twice | `--nodes 7 --harsh --administer` | 26 | 29 | 914 |
+| 101305 | 59458007 | `--nodes 5 --harsh --profile standard` | 13 | 38 | |
+
+In these cases, two disks of five are destroyed, and the banks that have receipts never send again. Where banks are killed, each is killed up to twice in mid-submit, and three times in ten it then loses its state, so that it sends other bytes.
+
+| seed | commit | case | rounds | losses of two disks | sent twice |
+| --- | --- | --- | --- | --- | --- |
+| 340803 | 2a012cfa, all twice | `slack-holds-at-saturated-nodes` | 2 | 2 | 323 |
+| 382856 | 2a012cfa, all twice | the same rounds at the nodes' full speed, with a node killed or paused, 123 submits killed and 38 states lost | 6 | 6 | 1,083 |
+| 523711 | 2a012cfa, all twice | `a-large-round-outlives-two-disks-ten-seconds-after-a-receipt` | 3 | 9 | 2,266 |
+| 903343 | e370968d, counted | `slack-holds-at-saturated-nodes`. **Here the nodes asked by themselves** | 2 | 2 | 74 |
+| 276761 | 59458007, counted | the same, with 56 submits killed and 22 states lost | 2 | 2 | 137 |
+
+600 seeds of the simulation, from 7200000, passed at ad2d0d03 with banks that always send twice. They had 24,257 requests that one replica stored alone.
+
+**What went wrong.** The first 800 seeds, from 7100000, were meant to send twice and did not, as their counts showed. They passed as ordinary seeds. A recorder from outside the project ran twice at e370968d, but its banks spread
+their uploads over the deadline, so no node was busy and nothing went twice. Its first run had 6 rounds, 16 faults and no violation. Its second was given too little time for a deadline of 160 s, and ended unchecked.
+
+**Not run:** every other case, among them Harrowgate's, those of Python and those with slow links; a job of trees under faults; a huge round; short certificates; and the release. No run had a round heavy enough for the nodes to time their processors,
+and nothing outside the campaigns tried the trial of a slow link.
