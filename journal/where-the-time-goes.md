@@ -301,10 +301,107 @@ The healthy round took **263.9 s**, and one with a kill 270.4 s. An earlier comm
 **The machines mostly waited,** and no bank queued at a door. But an upload that its link allows in 41 s typically took 92 s. Every bank's update has pieces for the two nodes that lost 40 and 46% to their hosts,
 and those took as many bytes as the others, so they are the likely cause. Each byte was also read back 3.5 times, and 2.3 went between nodes, so shards that move are dear with a model of this size. With the kill, a bank typically waited 32 s more for its third copy.
 
-## What stands in the way
+## What stood in the way then
 
 - **The bytes on the links.** An uploaded byte crosses a node's link 3.4 times, and carrying it takes over a third of these machines' time. The node's own work takes less than a third.
   Only fewer bytes can double c092c165 here, such as a bank that sends to both replicas itself, which doubles its own upload.
 - **The download** needs about 6 s on six nodes, against about 2 s for its bytes. That leaves 2 s of the target of 8 s.
 - **The first round knows no speeds.** Nodes could measure theirs before it.
 - **With a very large model, the slowest node still sets every bank's pace,** and moving a shard means reading and sending all its pieces.
+
+The third and fourth of those were right. The first was half right, and the second was wrong: the nodes were full during the download, so only [fewer bytes](one-mask.md) could shorten it.
+
+## Harrowgate meets its target (commit 69c2f524)
+
+This commit has [banks that send the second copy](sending-twice.md), [the door's window](window.md), [one mask](one-mask.md), and speeds that are known before the first round.
+Plain TCP cost these six machines 3.1 core-seconds a GB, and ten generators played the banks. The round's bytes need 63 s of the 10.7 cores that the hosts left. The download's 4.3 GB put the least added wait at about 1.3 s.
+That limit counts a byte out as dear as a byte in, and the last idle tenth as usable, so it is too low.
+
+The first round, with no fault, took **154.1 s**, against its own floor of 150.3 s.
+
+| seconds from the opening until | half | 90% | the last | long tail |
+| --- | --: | --: | --: | --: |
+| banks had the key | 59.8 | 108.0 | 119.4 | 11.4 |
+| banks had sent their last byte | 72.9 | 120.8 | 129.6 | 8.8 |
+| banks had a receipt | 76.9 | 123.2 | 130.4 | 7.3 |
+| banks had the manifest | 150.6 | 150.8 | 151.1 | 0.3 |
+| banks had the result | 153.8 | 154.0 | 154.1 | 0.1 |
+| nodes had taken 95% of their bytes | 120.6 | 121.1 | 121.1 | 0.0 |
+| nodes had written 95% of theirs | 121.6 | 122.1 | 122.1 | 0.0 |
+| nodes had served 95% of the result | 154.1 | 154.1 | 154.1 | 0.0 |
+
+| a bank's wait in seconds | typical | slowest 1% |
+| --- | --: | --: |
+| receipt | 10.7 | 29.2 |
+| added | 3.5 | 3.7 |
+
+| until 123 s | computing | its system calls | carrying packets | on disk | taken by the host | idle | banks queued for | GB in; out; written; read, in the round |
+| --- | --: | --: | --: | --: | --: | --: | --: | --: |
+| node-1 | 19% | 9% | 38% | 3% | 13% | 18% | processor 55% | 19.6; 3.5; 21.2; 2.0 |
+| node-2 | 17% | 9% | 28% | 3% | 21% | 22% | link 2%, processor 53% | 13.0; 3.1; 14.0; 1.5 |
+| node-3 | 20% | 9% | 38% | 3% | 10% | 19% | memory 4%, processor 63% | 20.9; 4.7; 22.3; 3.0 |
+| node-4 | 20% | 9% | 39% | 4% | 7% | 22% | memory 1%, processor 67% | 29.9; 6.4; 32.0; 3.9 |
+| node-5 | 20% | 9% | 32% | 5% | 14% | 20% | memory 2%, processor 67% | 21.6; 3.8; 23.1; 2.0 |
+| node-6 | 18% | 9% | 38% | 5% | 7% | 23% | processor 57% | 24.9; 5.4; 26.7; 3.5 |
+
+290 banks were in, and 0 left out. For each byte uploaded, the banks sent 1.85, 0.39 went between nodes, 2.40 were written and 0.27 read. The nodes spent 8.1 core-seconds on a GB.
+
+With the busiest node killed for 60 s, the second round took 155.9 s and added 5.2 s. Nobody was left out, but the last receipt came at 150.2 s, so there was no slack.
+
+**The machines were busy until the last bank had come,** for 123 s where the limit is 63 s. A fifth of their time was idle, and the hosts took an eighth.
+
+- *The added wait is the download,* at 3.1 s, which is 2.6 times its limit. The nodes sent as fast as their tunnels allow.
+- *The slowest receipts stood at the door* during the peaks of arrivals. The last banks to finish were the stragglers, whose links need 125 s, and who took 127 to 130 s.
+- *The cost has partly moved to the banks,* which sent 358 MB each for an update of 200.
+
+Then all 300 banks began at once, to measure what the six can carry. Each row is one run on those machines, in this order, with Harrowgate after the fourth.
+
+| commit | what it has | MB/s | the banks sent | between nodes; written; read | nodes' core-s a GB |
+| --- | --- | --: | --: | --: | --: |
+| a first version | banks send twice, but gave up under load | 349 | 1.22 | 1.13; 2.48; 1.38 | 10.9 |
+| another | a first window, and no second copies | 378 | 1.10 | 1.17; 2.43; 0.94 | 9.4 |
+| c092c165 | | 287 | 1.01 | 2.02; 3.16; 1.94 | 13.2 |
+| 69c2f524 | both, mended | 404 | 1.82 | 0.44; 2.39; 0.31 | 8.8 |
+| 8051bc88 | a wider window at the start, since undone | 410 | 1.68 | 0.59; 2.40; 0.59 | 9.1 |
+| c092c165 | | 261 | 1.06 | 1.96; 3.17; 2.12 | 14.0 |
+
+The two pairs give **1.41 and 1.57 times c092c165**, where the aim was twice. Commit a2631b48 had 1.63 on other machines, so the ratio depends on the machines by more than these changes gained.
+Two disks need every byte to enter two machines, and carrying it in takes a third of their time. Decrypting, hashing and adding it take most of another third.
+
+## Three sites again (commit 2a012cfa)
+
+The hosts took a sixth of these twelve machines' time, and over half of one's. The round's bytes need 34 s. Nobody was left out.
+
+| the leader's site | added wait: typical; slowest 1% | target | receipt wait | the banks sent; between nodes; written; read |
+| --- | --: | --: | --: | --: |
+| works | 3.4; **6.2** | 5 | 6.2; 15.3 | 1.46; 0.82; 2.50; 0.34 |
+| is silent from the peak | 3.9; 4.9 | 8 | 7.3; 19.5 | 1.69; 0.57; 2.46; 0.39 |
+| from the close | 4.8; 6.7 | 8 | 6.0; 9.9 | 1.70; 0.55; 2.53; 0.38 |
+| in the download | 2.8; 7.1 | 8 | 6.0; 9.6 | 1.59; 0.68; 2.52; 0.42 |
+
+In the healthy round the manifest came 1.4 s after the close for a typical bank, and 3 s for the last. One generator's downloads took 4.1 s typically, and the others' 1.4 to 2.8 s. So the miss is partly that machine's.
+The nodes were a third idle, and banks still sent half of their pieces twice, which bought nothing in that round. A typical upload took 6.1 s on a link that needs 4 s. Nine nodes were not tried, since twelve did not pass.
+
+## 10,000 banks for three rounds (commit c4827ed2)
+
+This was before the changes above. Plain TCP cost 2.7 core-seconds a GB, and the bytes need 71 to 78 s.
+
+| round | published, s | left out | added wait, slowest 1% | target | nodes' core-s a GB |
+| --- | --: | --: | --: | --: | --: |
+| the first, which downloads the whole average | 226 | 0 | 108 | 35 | 12.8 |
+| the second | 265 | 0 | 147 | 20 | 14.0 |
+| the leader's site is lost at the peak | 314 | **1,498** | 191 | 35 | 17.2 |
+
+Each node must receive 23 GB, and took 110 to 180 MB/s, where plain TCP gives 200. Ten nodes took about 33 banks a second, and a close is put off by one more deadline at most, so the third round left banks out.
+Two generators that lost over 60% to their hosts had nearly all of the last 200 manifests. In the second round, one slow node held its group 40 s longer than half of the others, since groups are fixed at the opening.
+
+## A billion parameters again
+
+| commit | round | published, s | added wait: typical; slowest 1% | between nodes; written; read |
+| --- | --- | --: | --: | --: |
+| shortly before 3d2272d1 | no fault | 203 | 72; 109 | 1.82; 3.25; 2.78 |
+| | a node killed | 174 | 44; 45 | 1.65; 3.01; 2.69 |
+| ad2d0d03 | no fault | 167 | no report | about 1.5; 2.9; 2.5 |
+
+The ideal close is at 131 s. In the first run two nodes lost half of their time to their hosts, and so did a generator, whose banks are the slowest 1% of the first round. [Shards that moved late](large-rounds.md) were the avoidable part.
+The second run ended before its second round, because a generator that also ran a real bank ran out of memory. Its bytes are from the nodes' samples, and include the copies of the new base.
