@@ -230,7 +230,7 @@ func (a *Controller) measure() load {
 		held := float64(a.bufferedBytes.Load()) / float64(s.bufferBytes/2)
 		l.strain, l.hasSlack = max(l.strain, held), l.hasSlack && held < 0.5
 	}
-	l.link, l.isBusy = a.inflow.limit(), a.isBusy()
+	l.link, l.isBusy, l.roundTrip = a.inflow.limit(), a.isBusy(), a.Supplies.RoundTrip()
 	// Otherwise fewer reads would be no quicker, since all those that wait share one.
 	if a.Supplies.ProcessorIsShort() {
 		l.strain, l.hasSlack = max(l.strain, reads.strain()), l.hasSlack && reads.hasSlack()

@@ -50,7 +50,9 @@ type load struct {
 	isIdle bool
 	// isBusy says that the node has no room for more bytes, so that the window applies.
 	isBusy bool
-	link   *linkLimit
+	// roundTrip is that to the farthest other node.
+	roundTrip time.Duration
+	link      *linkLimit
 }
 
 // door lets uploads begin, the lowest place first.
@@ -74,6 +76,8 @@ type door struct {
 	behind float64
 	window window
 	lines  lines
+	// updateBytes is the whole size of the last visitor's update.
+	updateBytes int64
 }
 
 // visitor is a bank in the line.
@@ -98,7 +102,7 @@ type start struct {
 func (d *door) join(bank round.Bank, r Round, place Place, progress Progress) *visitor {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.doors = len(r.Doors)
+	d.doors, d.updateBytes = len(r.Doors), r.UpdateBytes
 	d.uploadBytes.Store(int64(r.UploadBytes))
 	v := &visitor{bank: bank, round: r.Number, place: place, answered: make(chan struct{})}
 	if !r.IsSmall { // A small round's rush is through before a window could be measured.
@@ -247,6 +251,7 @@ func (d *door) letIn() {
 	d.window.review(showWithin + l.startTime)
 	// Every upload reaches all the nodes, so one that has time to spare must hold back for the others.
 	window := d.window.allow(l.isBusy || d.lines.areBusy(), d.doors, d.lines.weightOf(len(d.line)))
+	window = max(window, leastForDistance(l.roundTrip, d.updateBytes))
 	d.places, d.behind = min(d.places, float64(window)), min(d.behind, float64(window))
 	// A full link limits all the doors alike.
 	for len(d.line) > 0 && len(d.window.underWay) < window &&

@@ -32,6 +32,9 @@ const (
 	timesCounted, leastCounted = 3, 5 * time.Second
 	// Quicker uploads than leastQuickest leave no queue that matters, and a door's polls could not time them.
 	leastQuickest = 5 * doorPoll
+	// Between far sites a smaller upload spends most of its time in round trips, and how many it needs varies
+	// without any load. So a door may always have under way what a node takes at farBytesPerS in farRoundTrips.
+	farBytesPerS, farRoundTrips = 100e6, 60
 )
 
 // Progress says how many entries a bank's group has, and whether the bank still has to get its own.
@@ -168,6 +171,11 @@ func (w *window) allow(isBusy bool, doors int, weight float64) int {
 	}
 	calm := max(time.Since(w.busyAt)-calmAfter, 0)
 	return int(min(math.Round(size*weight*math.Exp2(float64(calm)/float64(widenEvery))), math.MaxInt32))
+}
+
+// leastForDistance is how many updates of some size keep a node at work while they wait for round trips.
+func leastForDistance(roundTrip time.Duration, updateBytes int64) int {
+	return int(farBytesPerS * farRoundTrips * roundTrip.Seconds() / float64(max(updateBytes, 1)))
 }
 
 // entriesInTime is how many the group gets in windowTimes the quickest time, or 0 if it is too early to tell.
