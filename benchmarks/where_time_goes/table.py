@@ -60,7 +60,8 @@ def print_table(head: list[str], rows: Iterable[list[str]]) -> None:
 
 
 def bank_phases(played: list[Json], opened_ns: int) -> dict[str, list[float]]:
-    traffic = [t for part in played for t in part["traffic"] if t.get("submitted_ns") and t.get("last_byte_ns")]
+    submitted = [t for part in played for t in part["traffic"] if t.get("submitted_ns")]
+    traffic = [t for t in submitted if t.get("last_byte_ns")]  # A real bank records no steps.
     events = [e for part in played for e in part["events"] if e.get("outcome") == "ok"]
     phases = {
         "banks had the key": [t["prepared_ns"] for t in traffic],

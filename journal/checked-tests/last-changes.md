@@ -15,9 +15,9 @@ A model that wrote none of them read every change to a test since c4827ed2, and 
 | [The oracle's `isIrreplaceable`](spare-copies.md) | **It allows fewer faults**, while a node is about to delete a moved result. At first that lasted until the node restarted. It now ends once the node has decided to keep its copy |
 | [The operator's `findWitnesses`](spare-copies.md) | **It excuses one more wait**, which the known issues name. It excuses no loss |
 | The oracle's `checkRemoval`, which nobody had listed | It passes over a sum that a strike has voided. That is right, since such a sum includes an update that must not count. The pieces and the later sums are checked as before |
-| `make simulate`, which nobody had listed | It has four times as many ordinary seeds. But it has 1,600 for each test of liars where it had 2,500, and 250 with runs of pieces where it had 500. Only half of those 250 send twice |
+| `make simulate`, which nobody had listed | It has four times as many ordinary seeds. But it has 1,600 for each test of liars where it had 2,500, and 250 with runs of pieces where it had 500. Only half of those 250 send twice. All the counts have since been doubled |
 | [The test of a download that is held](a-held-download.md) | Stricter. It still fails unless a lie is told, and that must now be during the download |
 | [`plan.txtar`](a-held-download.md) | As strict, with the new size |
 | `TestUploadsThatAreSentTwiceHaveTwiceTheTimeAndTheWindow`, which nobody had listed | As exact. The window now doubles only once uploads have been timed, and the test checks it before and after |
 | `withOpenRound` in `rules/shares_test.go`, which nobody had listed | Its ciphertexts have 120,000 bytes, and not 160,000. No assertion changed, and the file's tests also pass with the old size |
-| `TestNewAuthorities` | It failed, since the manual had gained `cert show`. It now runs that, and compares each bank's fingerprint with the authority's. That change is the checker's own |
+| `TestNewAuthorities` | It failed, since the manual had gained `cert show`. It now runs that, and compares each bank's fingerprint with the authority's. That change is the checker's own, and another model read it and found it stricter |

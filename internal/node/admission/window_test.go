@@ -114,6 +114,18 @@ func TestBusyNodesKeepFewUploadsUnderWayAndLoseNoThroughput(t *testing.T) {
 	}
 }
 
+func TestFarNodesLetManySmallUploadsInFromTheStart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newBusyGroup(1000)
+		for _, a := range g.nodes {
+			a.Supplies.RoundTrip = func() time.Duration { return 80 * time.Millisecond }
+		}
+		if took := slices.Max(g.play(t.Context(), 2*time.Second, 100, 100, 100, 100, 100)); took > 10*time.Second {
+			t.Errorf("500 uploads of 2 s, which the nodes could take all at once, took %s", took)
+		}
+	})
+}
+
 func TestSlowBanksDoNotFillTheWindow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := newBusyGroup(100)
