@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/node/blobs/blobstest"
+	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
@@ -35,6 +36,39 @@ func TestANodeWhoseReadsHangDoesNotKeepAnotherWaitingForAFile(t *testing.T) {
 			t.Error("the second call should be refused as unavailable")
 		}
 	})
+}
+
+// lateDisk runs meanwhile once, between reading a file and answering.
+type lateDisk struct {
+	Disk
+	meanwhile *func()
+}
+
+func (d lateDisk) Get(name string, buf []byte) ([]byte, error) {
+	data, err := d.Disk.Get(name, buf)
+	if run := *d.meanwhile; run != nil {
+		*d.meanwhile = nil
+		run()
+	}
+	return data, err
+}
+
+func TestALateReadAfterARestartDoesNotHideDamageThatWasFoundMeanwhile(t *testing.T) {
+	for _, c := range cases {
+		x := newFixture(t, c.phase)
+		var meanwhile func()
+		x.real = lateDisk{x.real, &meanwhile}
+		x.restart()
+		meanwhile = func() {
+			x.rot(c.file)
+			if _, err := x.Load(c.file, nil); err == nil {
+				t.Errorf("the damage to %s was not found", c.file.name())
+			}
+		}
+		if must.Get(x.Load(c.file, nil)); x.Holds(c.file) {
+			t.Errorf("%s: %s counts as sound, so that what it replaces could be deleted", losesNothing, c.file.name())
+		}
+	}
 }
 
 func TestANodeThatIsDownIsNotTakenForASlowLink(t *testing.T) {
