@@ -122,6 +122,14 @@ func (o *oracle) noteOwnWrite(ops []ledger.Op) {
 	}
 }
 
+// noteForwarded learns from a voucher that an honest node sends straight to another. The ledger may never get it.
+func (o *oracle) noteForwarded(q *request) {
+	var inquiry api.Inquiry
+	if q.from.role == identity.Node && !q.from.lies && json.Unmarshal(q.body, &inquiry) == nil && inquiry.Vouched != nil {
+		o.noteVoucher(rules.Report{Round: inquiry.Vouched.Round, Results: inquiry.Vouched.Results})
+	}
+}
+
 func (f *facts) noteVoucher(report rules.Report) {
 	n := report.Round
 	if !f.vouched[n] {

@@ -576,6 +576,9 @@ func (l *liar) misleadClient(ctx context.Context, b *bank, s submission, u *upda
 		return
 	}
 	defer misled.Close()
+	if misled.Parameters() > 1<<24 { // The simulation has no room for the values of such a model.
+		return
+	}
 	l.w.count("told: " + misleadClient)
 	if _, err := s.send(ctx, misled, u, l.w.Step); err == nil {
 		l.w.note("a misled client gets its receipt", b.name, "")

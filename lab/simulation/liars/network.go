@@ -162,6 +162,7 @@ func (w *world) serve(p *process, q *request) *answer {
 		return nil
 	}
 	r.Header, r.TLS = q.header.Clone(), q.from.tls
+	w.oracle.noteForwarded(q)
 	recorder := &recorder{httptest.NewRecorder(), q.interim}
 	go func() {
 		patched.SetOwner(p)
