@@ -125,6 +125,19 @@ A change to the code gives a seed another trace. So we put the witnesses' fixes 
 In 98405348 the oracle was wrong. It counted a sum that a strike had voided as something that a drained node was trusted with.
 Two of the voters' three runs broke no promise but still failed, since none of their few seeds came to a snapshot.
 
+## 20,000 seeds of every kind
+
+`make seeds SEEDS=20000 FIRST_SEED=99000001` ran on commit 749f2c84. Five seeds failed, and the voters' 5,000 passed.
+
+| seed | what happened | verdict |
+| --- | --- | --- |
+| 99008318 | A node deleted pieces although it had twice found their sum damaged | **A bug, and fixed.** After a restart, a slow read of the sum began, the file rotted, and two later reads found that. The node kept no note of a file that it had never found sound, so the first read then ended and counted. The update stayed on two other disks. Damage is now always noted |
+| 10099000027, with a lying node | A node deleted the sums of a round that nobody had vouched for | The oracle was wrong. The vouchers had gone straight to the publisher, and the result was on all three disks |
+| 99000512, 99000623, with a lying bank | The simulation ran into its own limit on memory | It had made up a kit with a huge model, and then an array for it |
+| 599000091 | A closed round waited for a third copy | Three nodes with a very slow disk, like [the open wait](bugs/587-four-seeds-of-the-final-check.md#the-waits). We read only its scenario |
+
+On commit 31fb276b, which has those fixes, the same 20,000 ran again. Only 599000091 failed.
+
 ## A spare copy went on old reads
 
 We first took seed 97005500 for the stated limit of corruption after a read. It was not.

@@ -36,6 +36,9 @@ The dearest are `lab/campaign` (9,000 s), Python (8,700), `lab/fault` (6,500), `
 The first whole run with the detector, at commit 4cfd5259 on a quiet machine, took **29 minutes 48 seconds**, against 37 minutes before. Its caches were warm.
 It passed 4,748 tests and found three races, all in tests' own variables: two in fake nodes that a bank now calls side by side, and one in the simulation's oracle. Those are fixed.
 
+Later runs took 26.5, 27.7 and 29 minutes, the last beside other work. That one measured every test: they need 38,300 seconds of processor time, which is 20 minutes of 32 cores with none idle, and the build takes 2 more.
+Booking by those measurements would take 26.3 minutes, and the old bookings 25.8, because clusters keep their headroom. So we kept the old ones. In a profile of two fault tests, the kernel had 32% and the detector about as much, and no function of ours had 1%.
+
 ## What each change gained
 
 All these figures come from a machine that eight other jobs were using, with a load of 100 to 900. Times on the clock are too long, and so are the processor times of clusters, whose nodes work while they wait. So no change has been timed alone on a quiet machine.

@@ -401,7 +401,67 @@ Two generators that lost over 60% to their hosts had nearly all of the last 200 
 | --- | --- | --: | --: | --: |
 | shortly before 3d2272d1 | no fault | 203 | 72; 109 | 1.82; 3.25; 2.78 |
 | | a node killed | 174 | 44; 45 | 1.65; 3.01; 2.69 |
-| ad2d0d03 | no fault | 167 | no report | about 1.5; 2.9; 2.5 |
+| ad2d0d03 | no fault | 167 | no report | about 1.4; 2.7; 1.7 |
+| b8e30f59, on the same machines | no fault | 173 | 42; 57 | 1.31; 2.74; 1.79 |
+| | a node killed | 174 | 43; 49 | 1.37; 2.80; 2.14 |
 
 The ideal close is at 131 s. In the first run two nodes lost half of their time to their hosts, and so did a generator, whose banks are the slowest 1% of the first round. [Shards that moved late](large-rounds.md) were the avoidable part.
-The second run ended before its second round, because a generator that also ran a real bank ran out of memory. Its bytes are from the nodes' samples, and include the copies of the new base.
+The second run ended before its second round, because a generator that also ran a real bank ran out of memory. Its bytes are from the nodes' samples. The third therefore had no real banks.
+Plain TCP cost those machines 3.4 to 5.3 core-seconds a GB, so the bytes need 63 s. This is its healthy round, which took 227 s against a floor of 170 s.
+
+| seconds from the opening until | half | 90% | the last | long tail |
+| --- | --: | --: | --: | --: |
+| banks had the key | 60.2 | 88.2 | 90.4 | 2.1 |
+| banks had sent their last byte | 103.8 | 138.5 | 166.8 | 28.2 |
+| banks had a receipt | 136.0 | 143.6 | 171.0 | 27.4 |
+| banks had the manifest | 172.7 | 172.7 | 172.7 | 0.0 |
+| banks had the result | 211.6 | 224.6 | 227.4 | 2.8 |
+| nodes had taken 95% of their bytes | 140.5 | 161.5 | 164.5 | 3.0 |
+| nodes had written 95% of theirs | 164.0 | 165.5 | 166.0 | 0.5 |
+| nodes had served 95% of the result | 211.0 | 211.5 | 211.5 | 0.0 |
+
+| a bank's wait in seconds | typical | slowest 1% |
+| --- | --: | --: |
+| receipt | 22.2 | 40.3 |
+| added | 41.7 | 57.5 |
+
+| until 144 s | computing | its system calls | carrying packets | on disk | taken by the host | idle | banks queued for | GB in; out; written; read, in the round |
+| --- | --: | --: | --: | --: | --: | --: | --: | --: |
+| node-1 | 16% | 9% | 29% | 2% | 12% | 31% | processor 1% | 13.6; 13.3; 16.4; 13.5 |
+| node-2 | 14% | 9% | 27% | 2% | 12% | 36% | nothing | 12.9; 14.1; 15.4; 9.7 |
+| node-3 | 11% | 9% | 21% | 1% | 27% | 32% | processor 2% | 7.2; 10.0; 8.4; 2.6 |
+| node-4 | 13% | 10% | 22% | 1% | 30% | 24% | processor 1% | 8.3; 10.3; 9.7; 4.2 |
+| node-5 | 17% | 9% | 29% | 2% | 13% | 30% | nothing | 15.2; 13.7; 18.2; 12.9 |
+| node-6 | 15% | 8% | 31% | 2% | 10% | 33% | processor 4% | 16.7; 12.9; 19.3; 11.5 |
+| node-7 | 15% | 8% | 32% | 2% | 8% | 34% | nothing | 17.1; 15.8; 20.6; 15.7 |
+| node-8 | 13% | 9% | 30% | 1% | 15% | 32% | processor 2% | 11.6; 11.7; 13.8; 8.1 |
+| node-9 | 10% | 7% | 22% | 1% | 21% | 39% | nothing | 7.4; 10.7; 8.7; 3.4 |
+| node-10 | 14% | 8% | 29% | 2% | 15% | 31% | processor 1% | 16.0; 15.5; 19.2; 14.5 |
+| node-11 | 13% | 8% | 19% | 1% | 32% | 26% | memory 4%, processor 23% | 13.1; 12.2; 15.7; 11.7 |
+| node-12 | 15% | 9% | 29% | 2% | 15% | 30% | nothing | 14.0; 12.4; 16.3; 10.8 |
+
+32 banks were in, and 0 left out. For each byte uploaded, the banks sent 1.00, 1.31 went between nodes, 2.74 were written and 1.79 read. The nodes spent 16.1 core-seconds on a GB.
+
+**The machines waited for a third of their time.** Uploads now take what the links need, 43 s against 41, and slow machines take half the bytes of quick ones.
+What is left is *after the last byte*: a bank typically waits 18 s for the checkpoint that gives it a third disk, and the last bank had also stood 34 s at a door. The slowest 1% are one starved generator's downloads.
+
+## 10,000 banks with all of it
+
+Commit b8e30f59 published its first round after 293 s, with the nodes a quarter to a half idle. [The door's window](window.md#10000-banks-in-three-sites) was too narrow for small updates between far sites, and we ended that run.
+These rounds are of commit 29ced874, which mends that, on the same machines. We did not measure plain TCP on them. At 2.9 core-seconds a GB, the bytes need 74 to 87 s.
+
+| round | published, s | left out | added wait: typical; slowest 1% | target | the banks sent | nodes' core-s a GB | idle; taken by the hosts |
+| --- | --: | --: | --: | --: | --: | --: | --: |
+| the first | 254 | 0 | 129; 157 | 35 | 1.35 | 14.3 | 15%; 18% |
+| the second | 257 | 0 | 121; 132 | 20 | 1.33 | 13.4 | 18%; 15% |
+| the leader's site is lost | 305 | **364** | 173; 192 | 35 | 1.35 | 14.6 | 28%; 14% |
+
+**That is no better than commit c4827ed2 on other machines,** except that fewer banks were left out. The first round was worse, and we cannot say how much of that is the machines'. The banks' second copies gain little for `compact`.
+The last banks queued at the doors, for 7 s typically and 86 s in the slowest 1%. The download took 11 s typically, and 21 s in the first round, which fetches the whole average.
+
+## What stands in the way
+
+- **Two disks need every byte to enter two machines.** On these, carrying it in takes a third of the time, and decrypting, hashing and adding it most of another. That holds six nodes to 1.4 to 1.6 times c092c165, and fifteen to about 45 banks a second, where 74 arrive.
+- **A saturated machine is still 10 to 20% idle,** as it is under a flood of plain TCP.
+- **With 10,000 banks, groups are fixed at the opening,** so the group of the slowest machine ends last. And a close is put off by one deadline at most, so too small a cluster leaves banks out.
+- **With a very large model, the last checkpoint, its copy and the results follow one another,** after the last byte.

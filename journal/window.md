@@ -114,6 +114,15 @@ On six machines of two cores, all 300 banks of the brief's round began at once. 
 
 The last step was undone, and the result of that has not run on separate machines.
 
+## 10,000 banks in three sites
+
+The window first made this round slower. On 15 machines it published after 293 s, with the nodes a quarter to a half idle, and they took 20 to 50 MB/s each in the first 25 s.
+An upload of 16 MB between far sites is mostly round trips, so about 200 must be under way. The window began at two for each door, and any spread in those times shrank it.
+
+A door may now always have under way what a node takes at 100 MB/s in 60 round trips to the farthest node. That is 28 such uploads at 80 ms. It changes nothing within one site, or for updates of 200 MB.
+On the same machines the nodes were then 3 to 25% idle, apart from one that its host starved ([the run](where-the-time-goes.md#10000-banks-with-all-of-it)). We tried only that one pair of constants.
+Starved nodes in far sites now have a wider window than the measurements above had, and were not tried.
+
 ## Wrong guesses
 
 - **That a busy node is busy all the time.** Saturated virtual machines were over 30% idle in a sixth of their half-seconds. Each lifted the first window, and uploads that were slowed by that then passed for slow links and left it.

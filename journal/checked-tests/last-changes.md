@@ -21,3 +21,10 @@ A model that wrote none of them read every change to a test since c4827ed2, and 
 | `TestUploadsThatAreSentTwiceHaveTwiceTheTimeAndTheWindow`, which nobody had listed | As exact. The window now doubles only once uploads have been timed, and the test checks it before and after |
 | `withOpenRound` in `rules/shares_test.go`, which nobody had listed | Its ciphertexts have 120,000 bytes, and not 160,000. No assertion changed, and the file's tests also pass with the old size |
 | `TestNewAuthorities` | It failed, since the manual had gained `cert show`. It now runs that, and compares each bank's fingerprint with the authority's. That change is the checker's own, and another model read it and found it stricter |
+
+These came later, and nobody else has checked them.
+
+| test | change |
+| --- | --- |
+| The liars' oracle | It also counts a voucher that an honest node sends straight to the publisher. It had seen only those in the ledger, and so took a published round for one that nobody had vouched for |
+| The lie that misleads a client | It gives up if its made-up kit has over 16 million parameters. The simulation's own array of values had run into its limit on memory |
