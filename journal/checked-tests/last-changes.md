@@ -28,3 +28,4 @@ These came later, and nobody else has checked them.
 | --- | --- |
 | The liars' oracle | It also counts a voucher that an honest node sends straight to the publisher. It had seen only those in the ledger, and so took a published round for one that nobody had vouched for |
 | The lie that misleads a client | It gives up if its made-up kit has over 16 million parameters. The simulation's own array of values had run into its limit on memory |
+| The four tests of the ledger's pace | Their callers come 1 ms later, so that none comes just at a tick. The bounds are the same. `TestOnlyACrowdThatUploadsWaitsToShareItsReads` had counted 31 reads, for a bound of 30, in 128 of 300 runs on a busy machine, and then passed 950 of 950. Eight of those reads are the view's own checks |

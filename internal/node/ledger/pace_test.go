@@ -18,6 +18,7 @@ import (
 func arrive(callers int, call func(i int)) (longest time.Duration) {
 	var all sync.WaitGroup
 	took := make([]time.Duration, callers)
+	time.Sleep(time.Millisecond) // One that came just at a tick would be before or after that tick's call by chance.
 	for i := range callers {
 		all.Go(func() {
 			began := time.Now()
