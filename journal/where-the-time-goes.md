@@ -465,3 +465,13 @@ The last banks queued at the doors, for 7 s typically and 86 s in the slowest 1%
 - **A saturated machine is still 10 to 20% idle,** as it is under a flood of plain TCP.
 - **With 10,000 banks, groups are fixed at the opening,** so the group of the slowest machine ends last. And a close is put off by one deadline at most, so too small a cluster leaves banks out.
 - **With a very large model, the last checkpoint, its copy and the results follow one another,** after the last byte.
+
+## The release's own runs
+
+The figures above are of five commits, one run each, and Harrowgate's predates the last changes to the door's window. One machine cannot say whether they hold for the code that is released. So there are three questions left.
+
+1. Does Harrowgate meet its 8 s on six nodes, in more than one round of each kind? And what do the same machines carry against c092c165, in three alternating pairs?
+2. Was the miss of three sites, 6.2 s against 5, the code's or one slow generator's? If twelve nodes pass, do nine?
+3. If the rule for putting off a close or the last checkpoint changes, is any of 10,000 banks still left out, and what does a billion parameters wait for?
+
+The clusters are the smallest that the targets name, with as many generators as hold the ciphertexts.
