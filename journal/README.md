@@ -74,7 +74,7 @@ Entries are not updated when later work changes a figure or [a word](places.md#o
 | [hung-disks](hung-disks.md) | telling a disk that has stopped from a busy one |
 | [budget](budget.md) | heartbeats, lateness that follows each peer, and one budget for third copies and trials |
 | [outages](outages.md) | why an outage of the whole cluster does not count towards a deadline, with no new record |
-| [time-that-is-owed](time-that-is-owed.md) | why a round stays open for banks that the cluster has held up, and for no others |
+| [time-that-is-owed](time-that-is-owed.md) | why a round stays open for banks that the cluster has held up, for no others, and for one more deadline at most |
 | [full-link](full-link.md) | how the doors tell one full link from many slow ones, and why uploads must be able to give way |
 | [slow-nodes](slow-nodes.md) | finding a slow node by trial, and moving off it |
 | [stand-ins](stand-ins.md) | how spares take a silent, slow or flapping node's place within a second, and why a jury decides |

@@ -49,3 +49,24 @@ After the first row's change, the stalled banks' round added 0.9 s in place of 6
 Other changes had lowered that cluster's load too.
 
 One option was not built. Each node could tell in which seconds it was receiving from a bank, and the closing node join those. That gives the link's true speed, but a quick bank at a saturated node is receiving in every second too, and would be left out.
+
+## A bound that follows the queue
+
+With a site lost, ten nodes needed more than two deadlines for 10,000 banks, and [364 were left out](where-the-time-goes.md#10000-banks-with-all-of-it) although they had come in time.
+We looked for a rule without that cliff, which would keep every promise. **There is none, and the code is as it was.**
+
+The bound is itself a promise. §Q2 and the guarantees say that no bank or node can postpone a close by more than one more deadline, and a federation may plan its day by that.
+To wait for the last of those banks is to break it. Nor can the longer wait be kept for honest clusters. A queue is often at one node only, the slowest of a group.
+A node that is slow and one that pretends to be send the same messages and bring about the same receipts, as in [bug 511](bugs/511-a-liar-prolongs-a-put-off-close.md).
+
+| option | the most that a liar adds | what else speaks against it |
+| --- | --- | --- |
+| A larger constant | that constant, in any round with a delay | The cliff only moves |
+| Wait while receipts are still being given | one pause for each bank that it holds back, so it grows with the roster | Hostile banks can do the same by taking turns |
+| Wait only while two nodes each have a queue that moves | one deadline, if the others are not overloaded too | It closes on the queue of a group's slowest node, which is the usual last one |
+| One deadline for each tenth of the banks that gets in late, where a tenth is at least ten banks | one deadline by holding banks back, for each tenth that it holds. Ten deadlines by forging the groups' counts | A node that restarts after the deadline counts from there, and closes earlier |
+
+The last is the best of them, and is [a patch](trials/a-queue-that-moves.patch) of about 30 lines with its tests. It needs no new format. It would take in every bank as long as the cluster takes a tenth of them in a deadline,
+where ten nodes took nearly a half. It has run only in the tests of `node/control`. The bench waits for as long as receipts come, so it would need no change.
+
+A federation whose cluster needs more than two deadlines can set a longer deadline today. That costs nothing in a round in which every bank comes, and otherwise the wait for the absent ones.
