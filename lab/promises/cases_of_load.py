@@ -283,7 +283,7 @@ def with_holders_slow_banks_get_answers_and_all_nodes_can_be_replaced(f):
     f.must("node", "refresh", "--kit", f.operator)
     for node in founders:
         f.play()
-        answer = f.order("drain", "node", "drain", node, again=["bad_request"])
+        answer = f.order("drain", "node", "drain", "--yes", node, again=["bad_request"])
         expect(answer["code"] == "ok", f"the drain of {node} failed: {answer.get('message')}")
         f.kill(node)
         f.nodes.remove(node)
@@ -388,24 +388,24 @@ def disks_and_a_banks_state_keep_no_more_than_the_retained_rounds(f):
 
 
 def little_memory(text):
-    return (
-        text.replace(f"parameters = {PARAMETERS}", "parameters = 2000000")
-        + "[node_defaults]\nbuffer_mb = 8\n"
-    )
+    text = text.replace(f"parameters = {PARAMETERS}", "parameters = 2000000")
+    return text.replace(f"quorum = {QUORUM}", f"quorum = {len(BANKS)}") + "[node_defaults]\nbuffer_mb = 8\n"
 
 
-@case("M4", nodes=3, profile="standard", models=["cards"], proxied=True, edit=little_memory)
+@case("M4", nodes=3, profile="standard", proxied=True, edit=little_memory)
 def a_busy_model_does_not_keep_another_from_memory(f):
-    f.play(model="cards")
-    f.proxy.speeds, seen = dict.fromkeys(BANKS[QUORUM:], 300_000), []
-    with ThreadPoolExecutor() as pool:
+    full = (8 << 20) / 2 - 1_310_720  # no further piece fits in the first model's half
+    f.must("model", "add", "cards", f.shape("cards", PARAMETERS), "--kit", f.operator)
+    f.play(BANKS, "cards")
+    f.proxy.speeds, seen = {f"slow-{bank}": 300_000 for bank in BANKS}, []
+    with ThreadPoolExecutor(len(BANKS)) as pool:
         args = {"size": 2_000_000, "retry": "5m", "kill_after": 500}
-        busy = [pool.submit(f.submit, bank, 1, **args) for bank in BANKS[QUORUM:]]
+        busy = [pool.submit(f.submit, bank, 1, link=f"slow-{bank}", **args) for bank in BANKS]
         try:
-            f.wait(lambda _: seen.extend(f.metric(n, "buffer_bytes") for n in f.nodes) or max(seen) > 4e6)
-            expect(max(seen) > 4e6, f"the first model holds only {max(seen)} bytes of the memory")
+            f.wait(lambda _: seen.extend(f.metric(n, "buffer_bytes") for n in f.nodes) or max(seen) > full)
+            expect(max(seen) > full, f"the first model holds only {max(seen)} bytes of the memory")
             for _ in range(3):
-                f.right(BANKS[0], f.play(model="cards")["round"], "cards")
+                f.right(BANKS[0], f.play(BANKS, "cards")["round"], "cards")
             expect(not any(upload.done() for upload in busy), "the rounds waited for the busy model")
         finally:
             f.proxy.speeds.clear()
@@ -525,7 +525,7 @@ def revoke_and_see_off(f, node, how):
     print(f"  {node} was {how}, and exited after {now() - began:.1f} s")
     f.strays.clear()
     f.right(BANKS[0], f.play()["round"])
-    answer = f.order("drain", "node", "drain", node, again=["bad_request"])
+    answer = f.order("drain", "node", "drain", "--yes", node, again=["bad_request"])
     expect(answer["code"] == "ok", f"the drain failed: {answer.get('message')}")
 
 

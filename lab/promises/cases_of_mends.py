@@ -292,7 +292,7 @@ def voters_with_disks_from_before_a_node_was_removed_do_not_wait_for_it(f):
     f.play()
     f.settle()
     removed, voters = take_one_vote_of_four(f)
-    copies = {node: f.copy_disk(node) for node in voters[:2]}
+    copies = {node: f.copy_disk(node, one_is_dead=True) for node in voters[:2]}
     expect(f.order("drain", "node", "drain", removed, again=["bad_request"])["code"] == "ok", "no drain")
     manifest = f.play()
     f.settle()

@@ -3,6 +3,7 @@
 import contextlib
 import os
 import random
+import shutil
 import subprocess
 import sys
 import threading
@@ -409,6 +410,58 @@ def statistics_are_those_of_the_pooled_rows(f):
     at_each(range(QUORUM), mixed)
 
 
+@case("T1 T2", nodes=5)
+def every_bank_gets_the_same_good_trees_through_an_outage_and_two_lost_disks(f):
+    import xgboost
+
+    import sealedsum
+
+    add_model(f, "trees", sealedsum.trees.layout(features=5, max_depth=4))
+    rng, names = np.random.default_rng(), list("abcde")
+    params = {"objective": "binary:logistic", "eta": 0.3, "max_depth": 4}
+
+    def payments(count):
+        x = rng.normal(size=(count, 5))
+        return x, x[:, 0] + x[:, 1] * x[:, 2] + rng.normal(size=count) > 2
+
+    rows, (x, y) = {bank: payments(5000) for bank in BANKS}, payments(50_000)
+
+    def train(name, job="cards", eta=0.3):
+        bank = sealedsum.Bank(f.kit(name), model="trees", progress=False)
+        options = {"num_boost_round": 30, "job": job, "feature_names": names}
+        return sealedsum.trees.train(bank, params | {"eta": eta}, *rows[name], **options)
+
+    def strike():
+        for number, nodes, loses_disks in (8, f.nodes, False), (16, random.sample(f.nodes, 2), True):
+            status = f.wait(lambda status, n=number: status["latest_published"] >= n, 200, "trees")
+            expect(status and status["latest_published"] < 30, f"the fault misses the training: {status}")
+            f.kill(*nodes)
+            for node in nodes * loses_disks:
+                shutil.rmtree(f.data(node))
+            time.sleep(3)
+            f.start(*nodes)
+
+    with ThreadPoolExecutor() as pool:
+        struck = pool.submit(strike)
+        boosters = at_each(BANKS, train)
+        struck.result()
+    boosters.append(train(BANKS[0]))  # a finished job gives its model again
+    expect(len({bytes(b.save_raw()) for b in boosters}) == 1, "the banks have different trees")
+    pooled = xgboost.DMatrix(*map(np.concatenate, zip(*rows.values(), strict=True)), feature_names=names)
+    loss, best = (
+        np.mean((b.predict(xgboost.DMatrix(x, feature_names=names)) - y) ** 2)
+        for b in (boosters[0], xgboost.train(params | {"nthread": 1}, pooled, 30))
+    )
+    print(f"  the Brier score is {loss:.4f}, and {best:.4f} on the pooled rows")
+    expect(loss < 1.1 * best, f"the Brier score is {loss:.4f}, against {best:.4f} on the pooled rows")
+
+    def mixed(name):
+        with raises(sealedsum.MixedQuestions, "different parameters got a model"):
+            train(name, "mixed", 0.1 if name == BANKS[0] else 0.3)
+
+    at_each(BANKS, mixed)
+
+
 @case("B10", nodes=3)
 def private_steps_are_paid_for_first_and_their_noise_follows_no_seed(f):
     import torch
@@ -467,8 +520,9 @@ def private_steps_are_paid_for_first_and_their_noise_follows_no_seed(f):
     expect(spent <= Budget(bank).spent <= 2, f"an epsilon of {Budget(bank).spent} was spent")
 
 
-@case("B13", nodes=3)
-def a_bank_holds_no_connection_or_thread_and_works_after_a_fork(f):
+@case("B19", nodes=3)
+def a_bank_holds_no_thread_works_after_a_fork_and_leaves_nothing(f):
+    """Its one child process has the connections to the cluster."""
     import sealedsum
 
     def held():
@@ -485,7 +539,11 @@ def a_bank_holds_no_connection_or_thread_and_works_after_a_fork(f):
     banks = [sealedsum.Bank(f.kit(bank), progress=False) for bank in BANKS[:QUORUM]]
     banks[0].fetch(1)
     banks[0].submit(update, round=2, no_base=True, weight=800_000)
-    expect(held() == before, f"before the banks the process had {before}, and now it has {held()}")
+    files, threads, processes = held()
+    expect(
+        threads == before[1] and files - before[0] <= len(banks) >= len(processes) - len(before[2]),
+        f"before the banks the process had {before}, and now it has {held()}",
+    )
     children = []
     for bank in banks[1:]:
         if (child := os.fork()) == 0:
@@ -497,3 +555,5 @@ def a_bank_holds_no_connection_or_thread_and_works_after_a_fork(f):
         children.append(child)
     expect(len(banks[0].fetch(2, wait=60).manifest.banks) == QUORUM, "the parent cannot fetch")
     expect(not any(os.waitpid(child, 0)[1] for child in children), "a forked bank failed")
+    del banks, bank
+    expect(f.wait(lambda _: held() == before, 10), f"the banks are gone, and {held()} is not {before}")

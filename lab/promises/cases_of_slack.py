@@ -92,8 +92,8 @@ class SlowRounds:
         self.f.nobody_exited()
 
 
-@case("S3 S15 C1 C6", nodes=5, edit=everybody_is_needed)
-def slack_holds_at_saturated_nodes(f: Federation) -> None:
+@contextlib.contextmanager
+def saturated(f: Federation) -> Iterator[None]:
     """The nodes share one core, and run for a quarter of the time."""
 
     def confine(cores: set[int]) -> None:
@@ -109,19 +109,20 @@ def slack_holds_at_saturated_nodes(f: Federation) -> None:
                     f.signal(node, number)
                 time.sleep(seconds)
 
-    @contextlib.contextmanager
-    def saturated() -> Iterator[None]:
-        cores, over = os.sched_getaffinity(0), threading.Event()
-        confine({max(cores)})
-        with ThreadPoolExecutor() as pool:
-            pool.submit(stutter, over)
-            try:
-                yield
-            finally:
-                over.set()
-        confine(cores)
+    cores, over = os.sched_getaffinity(0), threading.Event()
+    confine({max(cores)})
+    with ThreadPoolExecutor() as pool:
+        pool.submit(stutter, over)
+        try:
+            yield
+        finally:
+            over.set()
+    confine(cores)
 
-    SlowRounds(f).play(saturated)
+
+@case("S3 S15 C1 C6", nodes=5, edit=everybody_is_needed)
+def slack_holds_at_saturated_nodes(f: Federation) -> None:
+    SlowRounds(f).play(lambda: saturated(f))
 
 
 @case("S3 S15 C1 C6", nodes=5, edit=everybody_is_needed)

@@ -83,7 +83,7 @@ OCCASIONS = {
     "F18": "flip-witnessed flip-vouched flip-acquaintances flip-kept-orders",
 }  # fmt: skip
 LOSSES = "recovers", "served", "receipts_count", "exported", "immutable", "chain", "accurate"
-GIVEN_UP = {"F6": "**given up** for §F2"}
+GIVEN_UP = {"F6": "**given up** for §F2", "B13": "**given up** for speed; §B19 is what is left"}
 IN_PART = {
     "S1": "only the campaign sees an fsync", "S2": "only the campaign cuts the power",
     "S7": "only the campaign fails an fsync", "S3": "given up on fewer than five nodes",
@@ -109,6 +109,7 @@ IN_PART = {
     "S12": "only that a site's disks can be lost at a receipt", "F22": "the site's processes are paused",
     "D10": "pages are zeroed, and no power is cut",
     "D5": "no backup", "D7": "only consent to the kind", "D8": "no buffers",
+    "U1": "five of the orders", "U2": "no proposal expires", "U5": "not with differences",
 }  # fmt: skip
 
 # The promises that each bug breaks. No run need meet such a bug, so the report names it for as long as the
@@ -124,7 +125,7 @@ BUGS = {
     293: "A10 M1", 303: "B5", 310: "S4", 326: "C6 B14", 390: "B5", 412: "C6 R1", 437: "Q7", 438: "R3",
     447: "B5", 450: "N81", 464: "F3 F7", 465: "A5", 487: "F17", 511: "Q10", 517: "B11", 521: "K9",
     522: "K9 F25", 523: "S4 R3", 526: "H4 R5", 530: "N83", 545: "K4 A12", 546: "M5", 553: "S4 S15 C5 F25",
-    555: "F3", 581: "K9 F25 V3", 585: "A8",
+    555: "F3", 581: "K9 F25 V3", 585: "A8", 588: "A15", 589: "S5",
 }  # fmt: skip
 
 

@@ -6,6 +6,7 @@ import http.server
 import json
 import os
 import random
+import re
 import shutil
 import ssl
 import subprocess
@@ -31,6 +32,7 @@ from common import (
 )
 
 CASES = {}
+MANIFEST_BYTES = "sealedsum-manifest-bytes"
 
 
 class Broken(Exception):
@@ -140,7 +142,7 @@ class Federation(Cluster):
         )
         args = "--kit", self.kit(bank), "--round", number, "--weight", weight, "--retry-for", retry, file
         flags = flags if "--after" in flags else (*flags, "--no-base")
-        return self.call("submit", "submit", *args, *flags, model=model, link=bank, **options)
+        return self.call("submit", "submit", *args, *flags, model=model, **{"link": bank} | options)
 
     def fetch(self, bank, number, wait="30s", model=FIRST):
         args = "--kit", self.kit(bank), "--round", number, "--wait", wait, "--retry-for", "10s"
@@ -220,13 +222,16 @@ class Federation(Cluster):
 
         return go_back
 
-    def copy_disk(self, node):
-        """Stop a node, copy its data folder, and start it again."""
+    def copy_disk(self, node, one_is_dead=False):
+        """Stop a node, copy its data folder, and start it again. No cluster settles while one is dead."""
         self.kill(node)
         target = Path(tempfile.mkdtemp(dir=self.folder)) / "data"
         subprocess.run(["cp", "-a", "--sparse=always", self.data(node), target], check=True)
         self.start(node)
-        self.settle()
+        if one_is_dead:
+            expect(self.wait(lambda _: self.readiness(node)[0]), f"{node}: {self.readiness(node)[1]}")
+        else:
+            self.settle()
         return target
 
     def put_back(self, node, copy):
@@ -267,6 +272,7 @@ def through_liar(f, bank, change, replace=None, liars=1):
     """Yield a copy of a bank's kit that names only nodes which change their answers, and the calls.
 
     Where a bank wants a second node's word, one liar alone is refused whatever it says.
+    A small round's result may come with its manifest. That counts as a second call, for its one shard.
     """
     kit, asked, addresses = Path(tempfile.mkdtemp(dir=f.folder)) / "kit", [], {}
 
@@ -277,16 +283,25 @@ def through_liar(f, bank, change, replace=None, liars=1):
                 connection.request("GET", self.path, headers={"Sealedsum-Protocol": f.protocol})
                 answer = connection.getresponse()
                 body = answer.read()
-            asked.append(self.path)
-            status, body = (replace and replace(self.path)) or (answer.status, body)
+            part = "".join(re.findall(r"&with=(\w+)", self.path))
+            path = self.path.replace(f"&with={part}", "")
+            shard = f"{path.partition('/manifest')[0]}/shards/0/{part}"
+            asked.extend([path, shard] if part else [path])
+            end = int(answer.getheader(MANIFEST_BYTES, len(body)))
+            body, attached = body[:end], body[end:]
+            status, body = (replace and replace(path)) or (answer.status, body)
             for other in f.nodes:  # so that the bank hears of no other address
                 address = addresses.get(other, addresses[node])
                 body = body.replace(f"{f.hosts(other)[1]}:{PORT}".encode(), address.encode())
-            body = change(self.path, body) if answer.status == 200 else body
+            body = change(path, body) if answer.status == 200 else body
             self.send_response(status)
             for name, value in answer.getheaders():
-                if name.lower() not in ("content-length", "transfer-encoding"):
+                if name.lower() not in ("content-length", "transfer-encoding", MANIFEST_BYTES):
                     self.send_header(name, value)
+            if attached and status == 200:
+                self.send_header(MANIFEST_BYTES, str(len(body)))
+                other = replace and replace(shard)
+                body += change(shard, other[1] if other else attached)
             self.send_header("Content-Length", str(len(body)))
             self.end_headers()
             self.wfile.write(body)

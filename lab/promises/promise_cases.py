@@ -38,6 +38,8 @@ import cases_of_python  # noqa: F401
 import cases_of_recovery  # noqa: F401
 import cases_of_slack  # noqa: F401
 import cases_of_trust  # noqa: F401
+import cases_of_two_copies  # noqa: F401
+import cases_of_undoing  # noqa: F401
 import harrowgate  # noqa: F401
 from common import (
     BANKS,
@@ -344,7 +346,11 @@ def a_revoked_node_that_restarts_does_not_advise_an_override(f):
 
 @case("A5 X7 R1 C5", nodes=5)
 def a_stolen_node_with_an_override_cannot_replace_the_ledger(f):
+    """The thief has also found the authority's permit from an earlier outage."""
     f.play()
+    f.kill(*f.nodes)
+    f.permitted(1000)
+    f.start(*f.nodes)
     f.settle()
     *honest, stolen = f.nodes
     f.kill(stolen)
@@ -353,7 +359,8 @@ def a_stolen_node_with_an_override_cannot_replace_the_ledger(f):
     manifest = f.play()
     f.wait(lambda status: stolen not in status["nodes"][0].get("health", {}).get("ledger_voters", [stolen]))
     with f.cut(f.apart([stolen])):
-        f.override(stolen, honest, 1000)
+        answer = f.override(stolen, honest, 1000)
+        expect(answer["code"] == "ok", f"the case is wrong: the override fails: {answer.get('message')}")
         f.start(stolen)
         time.sleep(10)
         f.kill(*honest)
