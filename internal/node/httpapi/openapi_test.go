@@ -29,10 +29,17 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/version"
 )
 
 func loadSpec() *openapi3.T {
 	return must.Get(openapi3.NewLoader().LoadFromFile("../../../docs/openapi.yaml"))
+}
+
+func TestOpenAPIIsOfThisRelease(t *testing.T) {
+	if got := loadSpec().Info.Version; got != version.Release {
+		t.Errorf("docs/openapi.yaml has the version %s: set it to %s", got, version.Release)
+	}
 }
 
 func TestOpenAPIHasEveryRouteAndCode(t *testing.T) {
