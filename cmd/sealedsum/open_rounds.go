@@ -83,33 +83,46 @@ func awaitOpenRounds(
 }
 
 // holdRounds lets no further round open before the next key, abandons those that have no receipt, and describes those
-// that must be waited for.
+// that must be waited for. It passes over an added model that has shut this operator out. Otherwise a dishonest
+// operator could keep the key from every model by spoiling one, whose round it can abandon in any case.
 func holdRounds(
 	ctx context.Context, first *remote.Cluster, next round.KeyID, isBarred func(round.KeyID) bool,
 	empty map[string]round.Number,
 ) (string, error) {
 	var awaited []string
 	err := inEveryModel(ctx, first, func(c *remote.Cluster) error {
-		if _, err := operate.Order(ctx, c, policy.Instruction{AwaitKey: next}); err != nil {
-			return err
-		}
-		status, err := operate.StrandedRound(ctx, c, isBarred)
-		if status != nil && status.Receipts == 0 {
-			err = operate.AbandonForItsKey(ctx, c, status.OpenRound, true)
-			if err == nil {
-				empty[cmp.Or(c.Model(), policy.FirstModel)] = status.OpenRound
-			}
-			if !refusal.Is(err, refusal.BadRequest) {
-				return err
-			}
-			status, err = operate.StrandedRound(ctx, c, isBarred) // A receipt has come.
-		}
+		status, err := holdRound(ctx, c, next, isBarred, empty)
 		if status != nil {
 			awaited = append(awaited, fmt.Sprintf("%s. %s", nameRound(c, status), status.Why))
 		}
-		return err
+		if err == nil || c.First != nil && refusal.Is(err, refusal.Forbidden) {
+			return nil
+		}
+		return fmt.Errorf("in model %s, %w", cmp.Or(c.Model(), policy.FirstModel), err)
 	})
 	return strings.Join(awaited, " And for "), err
+}
+
+// holdRound does that in one model. It returns the status if the open round must be waited for.
+func holdRound(
+	ctx context.Context, c *remote.Cluster, next round.KeyID, isBarred func(round.KeyID) bool,
+	empty map[string]round.Number,
+) (*api.Status, error) {
+	if _, err := operate.Order(ctx, c, policy.Instruction{AwaitKey: next}); err != nil {
+		return nil, err
+	}
+	status, err := operate.StrandedRound(ctx, c, isBarred)
+	if status == nil || status.Receipts > 0 {
+		return status, err
+	}
+	err = operate.AbandonForItsKey(ctx, c, status.OpenRound, true)
+	if refusal.Is(err, refusal.BadRequest) {
+		return operate.StrandedRound(ctx, c, isBarred) // A receipt has come.
+	}
+	if err == nil {
+		empty[cmp.Or(c.Model(), policy.FirstModel)] = status.OpenRound
+	}
+	return nil, err
 }
 
 // checkCostsNoReceipt is for a revocation, which bars at once any key that was replaced while its round stayed open.

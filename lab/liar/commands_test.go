@@ -75,18 +75,43 @@ func TestOneOperatorCannotAddAModelThatOnlyNodesSee(t *testing.T) {
 	}
 }
 
-// Here one operator has revoked the other in a model of its own making, which comes first in any order.
-func TestOneOperatorCannotKeepAModelOnItsOldKeyBySpoilingAnother(t *testing.T) {
-	v := newVictim(t, nil)
-	spoilt, cards := v.addModel(v.newModel("a-spoilt", nil)), v.addModel(v.newModel("cards", nil))
+// addSpoiltModel has one operator revoke the other in a model of its own making, which comes first in any order.
+func (v *victim) addSpoiltModel() {
+	spoilt := v.addModel(v.newModel("a-spoilt", nil))
 	honest := &round.Revocation{Role: "operator", Name: v.operator.Credentials().Self().Name}
 	liar := v.member("operator", "mallory").ForModel("a-spoilt")
 	must.Get(spoilt.Conn("node-1").Order(v.ctx, liar, policy.Instruction{Revoke: honest}))
+}
+
+func TestOneOperatorCannotKeepAModelOnItsOldKeyBySpoilingAnother(t *testing.T) {
+	v := newVictim(t, nil)
+	v.addSpoiltModel()
+	cards := v.addModel(v.newModel("cards", nil))
 
 	file, key := v.newKey(nil)
 	v.wantOutput("publish "+file, v.OperatorKit(), "model a-spoilt still has the old key")
 	v.wantOutput("revoke --wait 0 --serial "+leakedCertificate.Serial, v.OperatorKit(), "model a-spoilt has yet to revoke")
 	v.wantKeyAndRevocation(cards, key.ID())
+}
+
+// After an expulsion the key waits for the open rounds, but not for one in a model that refuses the operator.
+func TestOneOperatorCannotHoldUpTheKeyAfterAnExpulsionBySpoilingAModel(t *testing.T) {
+	v := newVictim(t, nil)
+	v.addSpoiltModel()
+	cards := v.addModel(v.newModel("cards", nil))
+	must.Do(v.submitTo("cards", 0, 1))
+	v.wantOutput("revoke --wait 0 --bank bank-0004", v.OperatorKit(), "model a-spoilt has yet to revoke")
+	must.Do(v.dealer().Forget("bank-0004"))
+
+	file, key := v.newKey(nil)
+	v.wantOutput("publish --wait 0s "+file, v.OperatorKit(), "waits for round 1 of model cards")
+	must.Do(v.submitTo("cards", 1, 1))
+	must.Do(v.submitTo("cards", 2, 1))
+	v.wantOutput("publish --wait 10m "+file, v.OperatorKit(), "model a-spoilt still has the old key")
+	if has := must.Get(operate.NewestShape(v.ctx, cards)).BaseKey; has != key.ID() {
+		t.Errorf("model cards goes on under key %s, which the expelled bank has", has)
+	}
+	must.Get(cards.Await(v.ctx, 1, time.Hour))
 }
 
 // An operator repeats only the orders that came after the backup, and banks forget the rounds that it lacks.

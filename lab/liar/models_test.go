@@ -14,6 +14,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
@@ -21,6 +22,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
 // newModel is an honest request for a model like the first, with a change to its plan.
@@ -35,10 +37,20 @@ func (v *victim) newModel(name string, change func(*plan.Request)) *policy.NewMo
 	return &policy.NewModel{Name: name, Shape: shape, Terms: ledger.Terms}
 }
 
+// addModel returns once every node serves the model's first round, since an attack may call any one of them.
 func (v *victim) addModel(m *policy.NewModel) *remote.Cluster {
 	must.Get(operate.Order(v.ctx, v.operator, policy.Instruction{AddModel: m}))
 	added := must.Get(v.operator.ForModel(v.ctx, m.Name))
-	for must.Get(added.Status(v.ctx)).OpenRound == 0 {
+	for _, node := range v.Nodes() {
+		for {
+			status, err := added.Conn(round.NodeName(node.Name)).Status(v.ctx)
+			if err == nil && status.OpenRound != 0 {
+				break
+			}
+			if !clock.Sleep(v.ctx, timing.Retry) {
+				v.t.Fatalf("%s has no open round of model %s: %v", node.Name, m.Name, err)
+			}
+		}
 	}
 	return added
 }
