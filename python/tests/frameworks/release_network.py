@@ -97,7 +97,7 @@ def spend_an_epoch(bank: sealedsum.Bank) -> float:
 def record(federation: Path) -> None:
     def add(name: str, tensors: Mapping[str, Any]) -> None:
         path = federation / f"{name}.safetensors"
-        save_file({key: torch.as_tensor(value).clone() for key, value in tensors.items()}, path)
+        sealedsum.write_founding_file(tensors, path)
         order = ["model", "add", name, str(path), "--kit", str(federation / "operator")]
         subprocess.run([sys.executable, "-m", "sealedsum", *order], check=True)
 
