@@ -593,5 +593,5 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [585](585-a-corrupt-index-stops-backups.md) | A corrupt index stops every later backup to that place | fixed |
 | [586](586-a-failed-sync-crashes-a-voter.md) | A node crashes if a folder cannot be synced just as it takes a log | fixed |
 | [587](587-four-seeds-of-the-final-check.md) | Four simulated runs of the final check fail | open |
-| [588](588-a-publish-does-not-name-the-model.md) | `publish` does not name the model in which it fails, and holds the others back | open |
+| [588](588-a-publish-does-not-name-the-model.md) | `publish` does not name the model in which it fails, and holds the others back | fixed |
 | [589](589-an-older-snapshot-stays-at-two-copies.md) | An older snapshot of a model of differences does not get back to three copies | open |
