@@ -83,8 +83,7 @@ func awaitOpenRounds(
 }
 
 // holdRounds lets no further round open before the next key, abandons those that have no receipt, and describes those
-// that must be waited for. It passes over an added model that has shut this operator out. Otherwise a dishonest
-// operator could keep the key from every model by spoiling one, whose round it can abandon in any case.
+// that must be waited for.
 func holdRounds(
 	ctx context.Context, first *remote.Cluster, next round.KeyID, isBarred func(round.KeyID) bool,
 	empty map[string]round.Number,
@@ -95,10 +94,10 @@ func holdRounds(
 		if status != nil {
 			awaited = append(awaited, fmt.Sprintf("%s. %s", nameRound(c, status), status.Why))
 		}
-		if err == nil || c.First != nil && refusal.Is(err, refusal.Forbidden) {
-			return nil
+		if err != nil {
+			return fmt.Errorf("in model %s, %w", cmp.Or(c.Model(), policy.FirstModel), err)
 		}
-		return fmt.Errorf("in model %s, %w", cmp.Or(c.Model(), policy.FirstModel), err)
+		return nil
 	})
 	return strings.Join(awaited, " And for "), err
 }
@@ -108,7 +107,11 @@ func holdRound(
 	ctx context.Context, c *remote.Cluster, next round.KeyID, isBarred func(round.KeyID) bool,
 	empty map[string]round.Number,
 ) (*api.Status, error) {
-	if _, err := operate.Order(ctx, c, policy.Instruction{AwaitKey: next}); err != nil {
+	_, err := operate.Order(ctx, c, policy.Instruction{AwaitKey: next})
+	if c.First != nil && refusal.Is(err, refusal.Forbidden) {
+		// A dishonest operator can shut this one out of an added model. That must not keep the key from the others.
+		return nil, nil
+	} else if err != nil {
 		return nil, err
 	}
 	status, err := operate.StrandedRound(ctx, c, isBarred)
