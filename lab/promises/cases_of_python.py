@@ -14,7 +14,7 @@ from pathlib import Path
 import numpy as np
 
 from common import BANKS, PARAMETERS, QUORUM, TOLERANCE, read, read_tensor
-from federation import Broken, case, expect, files_of
+from federation import Broken, case, draws, expect, files_of
 
 HERE = Path(__file__).resolve().parent
 
@@ -417,7 +417,7 @@ def every_bank_gets_the_same_good_trees_through_an_outage_and_two_lost_disks(f):
     import sealedsum
 
     add_model(f, "trees", sealedsum.trees.layout(features=5, max_depth=4))
-    rng, names = np.random.default_rng(), list("abcde")
+    rng, names = np.random.default_rng(draws().randrange(10**6)), list("abcde")
     params = {"objective": "binary:logistic", "eta": 0.3, "max_depth": 4}
 
     def payments(count):
@@ -541,7 +541,7 @@ def a_bank_holds_no_thread_works_after_a_fork_and_leaves_nothing(f):
     banks[0].submit(update, round=2, no_base=True, weight=800_000)
     files, threads, processes = held()
     expect(
-        threads == before[1] and files - before[0] <= len(banks) >= len(processes) - len(before[2]),
+        threads == before[1] and max(files - before[0], len(processes) - len(before[2])) <= len(banks),
         f"before the banks the process had {before}, and now it has {held()}",
     )
     children = []

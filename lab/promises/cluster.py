@@ -7,9 +7,11 @@ import multiprocessing
 import os
 import random
 import re
+import shutil
 import signal
 import ssl
 import subprocess
+import tempfile
 import threading
 import time
 from pathlib import Path
@@ -260,11 +262,21 @@ class Cluster:
             return answer.status == 200, answer.read().decode().strip()
         return False, ""
 
-    def permitted(self, first):
+    def out_of_touch(self):
+        """Copy the operator's kit so that it reaches no node, and cannot see that the ledger works."""
+        kit = Path(tempfile.mkdtemp(dir=self.folder)) / "kit"
+        shutil.copytree(self.operator, kit, ignore=shutil.ignore_patterns("state"))
+        federation = json.loads((kit / "federation.json").read_text())
+        for node in federation["nodes"]:
+            node["url"] = f"https://{self.hosts(node['name'])[1]}:{PORT + 8}"
+        (kit / "federation.json").write_text(json.dumps(federation))
+        return kit
+
+    def permitted(self, first, kit=None):
         """The flags with which a recovery gives up the rounds before the first."""
         plan, permit = self.kits / f"plan-{first}.json", self.kits / f"permit-{first}.json"
         if not permit.exists():
-            self.must("recover", "--kit", self.operator, "--first-round", first, "--out", plan)
+            self.must("recover", "--kit", kit or self.operator, "--first-round", first, "--out", plan)
             self.must("key", "confirm", "--authority", self.authority, "--plan", plan, "--out", permit)
         return ["--first-round", first, "--permit", permit]
 

@@ -45,7 +45,17 @@ async def relay(pipe):
     """Serve, in a process of its own, until the pipe closes. Each message has the whole state."""
     state, listening, changed = {"pids": {}, "cuts": set(), "speed": None}, set(), asyncio.Event()
     loop, messages = asyncio.get_running_loop(), asyncio.Queue()
-    free_at = defaultdict(float)
+    free_at, owners = defaultdict(float), {}
+
+    def owner_of(name):
+        """This is so slow that on a busy machine it would hold up every link. So only a cut asks.
+
+        One search also finds all the callers that are waiting, so that it costs less the more there are.
+        """
+        if name not in owners and name != "socket:[0]":  # that is a caller which has hung up
+            owners.clear()
+            owners.update({s: node for node, pid in state["pids"].items() for s in sockets_of(pid)})
+        return owners.get(name)
 
     async def passable(link):
         while state["cuts"] and link() in state["cuts"]:
@@ -66,10 +76,7 @@ async def relay(pipe):
     async def serve(reader, writer, callee, address):
         name = "socket:[{}]".format(socket_at_far_end(*map(writer.get_extra_info, ["peername", "sockname"])))
 
-        @functools.cache
-        def caller():
-            """This is so slow that on a busy machine it would hold up every link. So only a cut asks."""
-            return next((node for node, pid in state["pids"].items() if name in sockets_of(pid)), None)
+        caller = functools.cache(lambda: owner_of(name))
 
         def there():
             return caller(), callee

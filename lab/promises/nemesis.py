@@ -174,7 +174,7 @@ class Nemesis:
             and set(self.health(load)) == set(self.cluster.nodes)
             and all(h and not h.get("problem") and not h["unfinished"] for h in self.health(load).values())
             and all(r["phase"] == "retired" for r in load.status["rounds"] if r["round"] <= up_to)
-            and len(self.voters()) == (5 if len(self.cluster.nodes) >= 5 else 3)
+            and len(self.voters()) == min(5, len(self.cluster.nodes))
             and len(self.voters(["leader"])) == 1
         )
 
@@ -940,6 +940,8 @@ class Nemesis:
         gone = rng.choice([others, others, others[:1]])
         first = rng.choice([None, max(load.newest for load in self.loads) + 1000])
         self.fault("needless-override", node, gone=gone, unused=first)
+        if first:
+            cluster.permitted(first, cluster.out_of_touch())
         cluster.override(node, gone, first)
         self.wait_for_rounds("no round has published since a needless override")
         self.wait_until_whole()
