@@ -40,6 +40,7 @@ nav:
   - Reference:
       - For banks:
           - Training in detail: docs/training-details.md
+          - What the founder decides: docs/founding.md
           - Differences in detail: docs/differences-details.md
           - Statistics in detail: docs/statistics-details.md
           - Trees in detail: docs/trees-details.md

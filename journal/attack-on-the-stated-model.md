@@ -32,7 +32,7 @@ It wrote about 130 small cases, each on a real cluster of three nodes. Each case
 | an untrained update in which one shared buffer has moved | It counted | Refused |
 | a tie that was stated without roles, and is apart | The two were averaged apart, against the manual | Refused |
 
-These remain. [The known issues](../docs/known-issues.md) or [the manual](../docs/model-files.md#the-start) have all but the last.
+These remain. [The known issues](../docs/known-issues.md) or [the manual](../docs/founding.md#the-start) have all but the last.
 
 - Through the command or `Bank.submit`, with no `start`, unrelated starts are blended in a network of 10, 16 and 2 units, in a model
   of one matrix, in one that was founded on zeros, and in a layer of 8 values that a new shape adds. So they are in any

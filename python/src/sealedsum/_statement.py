@@ -1,6 +1,6 @@
 """What a model's tensors mean. The founder states that, and the command compares each bank's word with it.
 
-The statement's form is in docs/model-files.md.
+The statement's form is in docs/founding.md.
 """
 
 import hashlib
