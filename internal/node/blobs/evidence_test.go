@@ -62,7 +62,7 @@ func TestAHealthCheckPassesOverOldManifestsOnlyWhileTheyAreSound(t *testing.T) {
 	clear(x.ledger.Rounds)
 	verify := func() {
 		for _, f := range x.manifestsDue(x.ledger) {
-			x.inventory.noteRead(f, now(x.ledger))
+			x.inventory.noteRead(&read{file: f, began: now(x.ledger)})
 		}
 	}
 	want := func(when string, unfinished int) {

@@ -1,6 +1,7 @@
 package blobs
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -58,11 +59,20 @@ func (e *entry) markSound(began moment) {
 
 func (e *entry) markFailed() { e.sound, e.failedAt = false, time.Now() }
 
+// read is one that is under way. It is overtaken if its file is meanwhile found damaged, or is forgotten because it is
+// being deleted. No entry could say that, since such a file may have none.
+type read struct {
+	file        File
+	began       moment
+	isOvertaken bool
+}
+
 // inventory has an entry for each file that this process has met. It starts empty,
 // because a disk may have changed in any way while the node was not running.
 type inventory struct {
 	mu      sync.Mutex
 	entries map[File]entry
+	reads   []*read
 	// lostFiles has the entries whose lostAt is set, so that a health check need not look at all the others.
 	lostFiles map[File]bool
 	// rereadAt is when an operator last asked for every file to be read again.
@@ -138,12 +148,35 @@ func (v *inventory) endWrite(f File, began moment, err error) {
 	})
 }
 
+func (v *inventory) beginRead(f File, began moment) *read {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	r := &read{file: f, began: began}
+	v.reads = append(v.reads, r)
+	return r
+}
+
+func (v *inventory) endRead(r *read) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.reads = slices.DeleteFunc(v.reads, func(other *read) bool { return other == r })
+}
+
+// overtake makes the reads of some files that are under way count for nothing. The caller holds the lock.
+func (v *inventory) overtake(match func(File) bool) {
+	for _, r := range v.reads {
+		r.isOvertaken = r.isOvertaken || match(r.file)
+	}
+}
+
+func (f File) is(other File) bool { return f == other }
+
 // noteRead records a good read. That shows the file to be durable only if no write
 // of it is in doubt, for then it was there when the store was opened, or was synced since.
-func (v *inventory) noteRead(f File, began moment) {
-	v.update(f, func(e *entry) {
-		if e.writers == 0 && !e.writeFailed {
-			e.markSound(began)
+func (v *inventory) noteRead(r *read) {
+	v.update(r.file, func(e *entry) {
+		if !r.isOvertaken && e.writers == 0 && !e.writeFailed {
+			e.markSound(r.began)
 		}
 	})
 }
@@ -152,6 +185,7 @@ func (v *inventory) noteRead(f File, began moment) {
 // entry, so that callers who ask for files that do not exist take no memory.
 func (v *inventory) noteFailedRead(f File) (wasSound bool) {
 	v.update(f, func(e *entry) {
+		v.overtake(f.is)
 		wasSound = e.sound
 		if *e != (entry{}) {
 			e.markFailed()
@@ -169,6 +203,7 @@ func (v *inventory) noteRefusedRead(f File) {
 func (v *inventory) forgetFile(f File) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
+	v.overtake(f.is)
 	if v.entries[f].writers == 0 {
 		delete(v.entries, f)
 		delete(v.lostFiles, f)
@@ -179,6 +214,7 @@ func (v *inventory) forgetFile(f File) {
 func (v *inventory) forget(match func(File) bool) (beingWritten map[round.Number]bool) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
+	v.overtake(match)
 	beingWritten = map[round.Number]bool{}
 	for f, e := range v.entries {
 		switch {
@@ -200,6 +236,7 @@ func (v *inventory) forget(match func(File) bool) (beingWritten map[round.Number
 func (v *inventory) forgetReads(match func(File) bool) (isBeingWritten bool) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
+	v.overtake(match)
 	for f, e := range v.entries {
 		switch {
 		case !match(f):

@@ -60,3 +60,46 @@ func TestASoundResultIsNotReplacedByALinkToASumThatHasRotted(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestARetiredRoundsSumsStayIfItsResultIsFoundDamagedWhileThePiecesGo(t *testing.T) {
+	onMemoryDisk(t, round.Published, func(t *testing.T, x *fixture, disk *blobstest.Disk) {
+		must.Do(x.PutPartial(theSum, record.PartialSum{Receipts: 1, Hash: hash}, content))
+		x.ledger.Rounds[1].Phase = round.Retired
+		x.listReplicas()
+		disk.Intercept(func(op blobstest.Operation, _ string) error {
+			if op == blobstest.Remove {
+				disk.Intercept(nil)
+				x.rot(theResult)
+				_, _ = x.Load(theResult, nil)
+			}
+			return nil
+		})
+		x.deleteUnneeded(x.ledger)
+		if x.hasOnDisk(firstShard.Piece(hash).name()) || !x.hasOnDisk(firstShard.Partial(hash).name()) {
+			t.Error("the piece should have gone, and the sum, which is this disk's only sound copy, have stayed")
+		}
+	})
+}
+
+func TestARetiredRoundsPiecesStayIfTheCopiesGoWhileASlowDiskIsListed(t *testing.T) {
+	for areCopiesLost, want := range map[bool]bool{false: false, true: true} {
+		onMemoryDisk(t, round.Published, func(t *testing.T, x *fixture, disk *blobstest.Disk) {
+			must.Do(x.PutPartial(theSum, record.PartialSum{Receipts: 1, Hash: hash}, content))
+			r := x.ledger.Rounds[1]
+			r.Phase, r.ResultReplicas = round.Retired, []round.ReplicaSet{{"other", "successor", "gone"}}
+			x.inventory.noteFailedRead(theResult)
+			x.listReplicas()
+			x.saysItHolds = func(name round.NodeName) bool { return name != "gone" }
+			disk.Intercept(func(op blobstest.Operation, _ string) error {
+				if op == blobstest.List {
+					time.Sleep(time.Minute)
+					x.saysItHolds = func(name round.NodeName) bool { return name != "gone" && !areCopiesLost }
+				}
+				return nil
+			})
+			if must.Do(x.deleteRetired(x.ledger, r)); x.hasOnDisk(firstShard.Piece(hash).name()) != want {
+				t.Errorf("the two copies are lost: %t, and the piece stays: %t", areCopiesLost, !want)
+			}
+		})
+	}
+}

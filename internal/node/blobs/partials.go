@@ -171,5 +171,6 @@ func (s *Store) DeleteEarlierPartials(id round.GroupShard, agreed record.Partial
 		if err := s.disk.Remove(f.name()); err != nil {
 			s.log.Warn("cannot delete an old partial sum", "error", err)
 		}
+		s.inventory.forgetFile(f) // a reader may have found it sound meanwhile
 	}
 }

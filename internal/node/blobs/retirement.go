@@ -105,9 +105,10 @@ func await[T any](ctx context.Context, answer <-chan singleflight.Result) (none 
 // arePiecesSpare reports whether a retired round's pieces may go although not every replica has answered,
 // as when one has died or is beyond a cut. The disk would fill otherwise. Each shard's result must be on this disk,
 // or on two others by their own word, and on three others if it should be here.
-func (s *Store) arePiecesSpare(state *rules.State, r *round.Round, copies []custody.Disks) bool {
+func (s *Store) arePiecesSpare(state *rules.State, r *round.Round) bool {
 	results, isVouchedFor := s.vouchedResults(context.Background(), state, r.Number)
-	own := r.ShardsOf(s.self)
+	// The others are asked last, since this disk may be slow.
+	own, copies := r.ShardsOf(s.self), s.recentCopies(context.Background(), state, r)
 	for index, result := range results {
 		isLacking := slices.ContainsFunc(Shard{r.Number, index}.resultFiles(result), func(f File) bool { return !s.Holds(f) })
 		if isLacking && (index >= len(copies) || !copies[index].MayReplace() &&
