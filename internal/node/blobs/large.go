@@ -64,7 +64,7 @@ func (s *Store) linkSum(f File, sum []byte) error {
 		return nil
 	}
 	twin := f.Partial(f.hash)
-	if s.Holds(twin) && s.put([]File{f}, func() error { return Link(s.disk.Disk, f.name(), twin.name()) }) == nil {
+	if s.Holds(twin) && s.put([]File{f}, func() error { return s.disk.link(f.name(), twin.name()) }) == nil {
 		return nil
 	}
 	return s.Put(f, sum)

@@ -46,3 +46,31 @@ func (u *underWay) hang() error {
 	}
 	return nil
 }
+
+// Any call may be the only one under way when the disk stops, so each is listed. The exception is the removal of
+// a folder or of many pieces, which may honestly take longer, and which no sum or result waits for.
+
+func (d *disk) Put(name string, data []byte) error {
+	defer d.writing.begin(name)()
+	return d.Disk.Put(name, data)
+}
+
+func (d *disk) PutAll(names []string, data [][]byte) error {
+	defer d.writing.begin(names[0])()
+	return d.Disk.PutAll(names, data)
+}
+
+func (d *disk) link(name, existing string) error {
+	defer d.writing.begin(name)()
+	return Link(d.Disk, name, existing)
+}
+
+func (d *disk) removeFile(name string) error {
+	defer d.writing.begin(name)()
+	return d.Remove(name)
+}
+
+func (d *disk) List(dir string) ([]string, error) {
+	defer d.reading.begin(dir)()
+	return d.Disk.List(dir)
+}

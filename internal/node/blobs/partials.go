@@ -168,7 +168,7 @@ func (s *Store) DeleteEarlierPartials(id round.GroupShard, agreed record.Partial
 		}
 		f := partialFile(id, sum)
 		s.inventory.forgetFile(f)
-		if err := s.disk.Remove(f.name()); err != nil {
+		if err := s.disk.removeFile(f.name()); err != nil {
 			s.log.Warn("cannot delete an old partial sum", "error", err)
 		}
 		s.inventory.forgetFile(f) // a reader may have found it sound meanwhile
