@@ -93,7 +93,7 @@ func (s *Store) isSoundNow(f File) bool {
 		return false
 	}
 	_, err := s.Load(f, nil)
-	return err == nil
+	return err == nil && s.Holds(f)
 }
 
 // shownReceipts has what banks have shown of the retired rounds whose manifests could not be found.

@@ -87,3 +87,14 @@ func TestAFileThatIsReadWhileItIsDeletedDoesNotCountAsHeld(t *testing.T) {
 		}
 	}
 }
+
+func TestAReadForADeletionCountsForNothingIfALaterOneFindsDamage(t *testing.T) {
+	onMemoryDisk(t, round.Retired, func(t *testing.T, x *fixture, _ *blobstest.Disk) {
+		f := manifestFile(1)
+		meanwhile := func() { x.rot(f); _, _ = x.Load(f, nil) }
+		x.disk.Disk = lateDisk{x.disk.Disk, &meanwhile}
+		if x.isSoundNow(f) {
+			t.Error("the manifest counts as sound, so that its draft would be deleted")
+		}
+	})
+}
