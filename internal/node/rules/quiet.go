@@ -97,10 +97,10 @@ func (s *State) CanSpare(nodes ...round.Node) bool {
 
 // Laggards returns the records of some awaited replicas, if their lateness is one fault that spares can make up for:
 // they are one node or in one zone, and no other has been away in this round, whose work they may have taken over.
-func (s *State) Laggards(awaited []round.NodeName, opened time.Time) []round.Node {
+func (s *State) Laggards(awaited []round.NodeName, r *round.Round) []round.Node {
 	nodes := slices.DeleteFunc(slices.Clone(s.Nodes), func(n round.Node) bool { return !slices.Contains(awaited, n.Name) })
 	isApart := func(n round.Node) bool { return n.Zone == "" || n.Zone != nodes[0].Zone }
-	isAway := func(n round.Node) bool { return wasAway(n, opened) }
+	isAway := func(n round.Node) bool { return wasAway(n, r) }
 	if len(nodes) == 0 || slices.ContainsFunc(nodes[1:], isApart) || slices.ContainsFunc(s.Nodes, isAway) ||
 		!s.CanSpare(nodes...) {
 		return nil
@@ -113,12 +113,13 @@ func (s *State) Laggards(awaited []round.NodeName, opened time.Time) []round.Nod
 func (s *State) MayRest(slow []round.Node) bool {
 	r := s.Rounds[s.Newest]
 	return len(slow) > 0 && r != nil && s.CanSpare(slow...) && !slices.ContainsFunc(s.Nodes, func(n round.Node) bool {
-		return (n.Zone == "" || n.Zone != slow[0].Zone) && wasAway(n, r.OpenedAt)
+		return (n.Zone == "" || n.Zone != slow[0].Zone) && wasAway(n, r)
 	})
 }
 
-func wasAway(n round.Node, since time.Time) bool {
-	return n.Quiet && !n.Down || n.QuietAt > since.UnixMilli()
+// wasAway does not go by the times alone, since a wrong clock may have dated the round before every mark.
+func wasAway(n round.Node, r *round.Round) bool {
+	return n.Quiet && !n.Down || n.QuietAt > r.OpenedAt.UnixMilli() && slices.Contains(r.Former, n.Name)
 }
 
 // withQuietDown is for the placement of a round under way, to which a quiet node is of less use than any other.

@@ -32,3 +32,25 @@ func TestAQuietNodeLeavesOnlyTheRoundUnderWayAndGetsAShareBack(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyANodeThatLeftThisRoundKeepsALaggardFromBeingSetAside(t *testing.T) {
+	s, now := stateWithNodes(5), time.Now()
+	back, late := &s.Nodes[0], s.Nodes[1:2]
+	back.Zone, back.QuietAt = "another", now.UnixMilli()
+	for name, c := range map[string]struct {
+		openedAfter time.Duration
+		former      []round.NodeName
+		mayGo       bool
+	}{
+		"it left this round":                 {-time.Second, []round.NodeName{back.Name}, false},
+		"it was away before the round":       {time.Second, nil, true},
+		"a wrong clock has dated that round": {-24 * time.Hour, nil, true},
+	} {
+		r := &round.Round{OpenedAt: now.Add(c.openedAfter), Former: c.former}
+		s.Newest, s.Rounds = 1, map[round.Number]*round.Round{1: r}
+		mayGo := s.Laggards([]round.NodeName{late[0].Name}, r) != nil
+		if mayGo != c.mayGo || s.MayRest(late) != mayGo {
+			t.Errorf("if %s, a laggard may be set aside: %t, and a slow link: %t", name, mayGo, s.MayRest(late))
+		}
+	}
+}
