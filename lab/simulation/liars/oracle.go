@@ -324,7 +324,10 @@ func (o *oracle) checkStatus(p *process, s *api.Status) {
 			o.w.violate("a node is blamed: the status says %q", text)
 		}
 	}
-	if s.Blocked && o.mustGoOn() {
+	// While the cluster first comes up, a round can open before enough witnesses have joined.
+	isNew := func(n api.NodeStatus) bool { return n.Incarnation == 0 }
+	isComingUp := strings.Contains(s.Why, "too few witnesses") && slices.ContainsFunc(s.Nodes, isNew)
+	if s.Blocked && o.mustGoOn() && !isComingUp {
 		o.w.violate("a round is stopped: the status says %q", s.Why)
 	}
 }
