@@ -132,3 +132,21 @@ For each uploaded byte, 1.37 went between nodes, 2.74 were written and 1.72 read
 
 **What stands in the way.** For a minute at the peak most nodes were 5 to 25% idle, with their shares in step with their speeds. So the twelve carry less than the 730 MB/s that the banks offer, and the uploads end about 20 s late.
 The last 15 s or so go to the last uploads, a checkpoint, its copy and the results, one after another. The results could be made while the standby copies the last sum.
+
+### The wait for the checkpoint is not the bottleneck
+
+In [the last run](where-the-time-goes.md#a-billion-parameters-again) a bank typically waited 18 s after its last byte, for the checkpoint that is its third copy. We looked for a small change that shortens that, and made none.
+The added wait runs from the ideal close at 131 s, and only the last bank's receipt is on that path. A checkpoint already begins at once when all banks are in.
+
+| part of the slowest added wait | seconds |
+| --- | --: |
+| The last upload ended at 166.8 s. That bank had stood at a door for 34 s, and nine in ten had ended by 138.5 s | 36 |
+| Its checkpoint, its receipt and the publication | 6 |
+| The slowest download took 55 s where a link needs 39 s, at a starved generator | 16 |
+
+**So the bottleneck is the door, which held a bank back while the nodes were idle for a third of their time.** We did not trace why it did. Without that wait and the starved generator, the round would have added about 13 s (*estimated*).
+
+| option | verdict, by argument |
+| --- | --- |
+| Checkpoints 12 s apart, in place of 24 | A typical receipt comes about 6 s sooner, and the added wait is no shorter. Each further checkpoint writes 6.8 GB and sends 2.3 GB beside the uploads, which are on the path |
+| Push the third copy again | The receipt comes at once, and the round [was 50 s longer](#on-twelve-machines-again) |

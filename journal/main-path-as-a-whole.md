@@ -134,7 +134,7 @@ Two of the voters' three runs broke no promise but still failed, since none of t
 | 99008318 | A node deleted pieces although it had twice found their sum damaged | **A bug, and fixed.** After a restart, a slow read of the sum began, the file rotted, and two later reads found that. The node kept no note of a file that it had never found sound, so the first read then ended and counted. The update stayed on two other disks. Damage is now always noted |
 | 10099000027, with a lying node | A node deleted the sums of a round that nobody had vouched for | The oracle was wrong. The vouchers had gone straight to the publisher, and the result was on all three disks |
 | 99000512, 99000623, with a lying bank | The simulation ran into its own limit on memory | It had made up a kit with a huge model, and then an array for it |
-| 599000091 | A closed round waited for a third copy | Three nodes with a very slow disk, like [the open wait](bugs/587-four-seeds-of-the-final-check.md#the-waits). We read only its scenario |
+| 599000091 | A closed round waited for a third copy | Three nodes with a very slow disk, like [the open wait](bugs/587-four-seeds-of-the-final-check.md#the-waits). [Its trace](seeds-before-the-release.md#20000-seeds-from-100000001) later showed that it is |
 
 On commit 31fb276b, which has those fixes, the same 20,000 ran again. Only 599000091 failed.
 

@@ -1,5 +1,54 @@
 # The simulated seeds before the release
 
+[The ranges on the rebuilt main path](main-path-as-a-whole.md#20000-seeds-on-one-commit) come between the two parts of this page. The newest is first.
+
+## 20,000 seeds from 100000001
+
+`make seeds SEEDS=20000 FIRST_SEED=100000001` ran on commit ed4ec82b. Five seeds failed, and none showed a loss or a wrong answer. The voters' 5,000 passed.
+
+| seed | what happened | verdict |
+| --- | --- | --- |
+| 100011958 | A round waited for ever for one node's third copy, beside spares | **A bug, and fixed.** That node's disk hung while it linked a result to its sum, in a way that its probe did not notice. Only reads and writes of whole files were [timed](bugs/503-a-disk-hangs-for-one-file.md). Links, listings, notes and the removal of an old sum now are too. The seed runs as before until the minute is up, and then passes |
+| 600000016 | A replica with a very slow disk kept its shards for three minutes, beside an idle spare | **A bug, and fixed**, [below](#a-laggard-beside-a-spare) |
+| 600000040, and 599000091 of the range before | A closed round waited for a third copy | Both are [bug 587](bugs/587-four-seeds-of-the-final-check.md#the-waits), and still fail. Three nodes were left, and the slow one had memory for one sum. Their traces show it making one shard's result after another, in 15 to 20 s each, up to the end |
+| 100000120 and 10100000026, with a lying bank | "A round is stopped" | The oracle was wrong. Under 0.2 s after the first start, before any lie, a status said truly that two of four nodes were missing. That is now excused while a node has never joined |
+
+The range was badly chosen for two kinds. From 100,000,000 on, the liars' seeds among five nodes fall among those with plots, and those with plots among those with runs. So neither kind ran, and their two tests failed for that.
+
+### A laggard beside a spare
+
+A laggard is not set aside if a node has been away in the same round, since it may only have taken over that node's work. The rule compared each node's last mark with the round's opening.
+A node whose clock was a day behind had opened the round, so every mark of the last day counted. Now the node must also be one that this round has replaced. The seed then publishes its last round after 99 s, where it had none at 200 s.
+
+The other way to lose work is a trial, and the two other replicas held none. Their best measured rates said that all links were narrow: a trial would take 8.7 s and 2.8 s. Such a rate is remembered for 15 minutes, and it also lengthens a laggard's allowance.
+That is so by design where links are narrow, and we left it.
+
+| tried first | result |
+| --- | --- |
+| Try the speed of a laggard that may not be set aside, once it has cost 10 s | Only the idle spare held trials, and a mark takes two nodes. Left out |
+| Leave the suspect's own transfers out of the best rate | A wrong guess: the slow samples were of other peers. Left out |
+
+[The patch](trials/laggards-on-trial.patch) has both.
+
+## Every deletion, read again
+
+The two ranges before had each found a node that deleted a copy on an old read or answer. So we read every place where a node deletes or replaces a piece, a sum, a result, a draft or a snapshot, and asked what may have changed since its evidence.
+An independent tester found two of these too. No seed has shown any, and each has a test that fails without its fix.
+
+| what could happen | now |
+| --- | --- |
+| After a restart, a slow read ended after a later one had found the file gone or unreadable, and it counted as sound. The earlier fix had covered only wrong bytes | The inventory lists the reads that are under way. A failed read, or a deletion, voids those of its file |
+| The same, if the damage was found under the other name of a linked sum | The same |
+| A read that overlapped the deletion of a piece or an old sum left the node sure that it held the file | The same, and the node forgets the file again after the deletion |
+| A draft was deleted on such a read of its finished file | A voided read does not count there either |
+| A retired round's sums went although its result had been found damaged while the pieces were being removed | The node looks again in between |
+| A retired round's pieces went on answers from before a slow listing of the disk | It asks last |
+
+Two things were left. The covered pieces of all shards go in one call after one check, and damage that is found during that call is no different from damage just after it.
+A former keeper deletes its snapshot when three others say that they have one, by their last reads. To lose it takes rot on all three, and a new read would be of a whole model on each.
+
+## Before the main path was rebuilt
+
 The target was 50,000 new seeds that pass on the final code, 2da5ba78. **It was missed: no campaign ran on that commit.**
 They take about 25 minutes on 16 cores, and were not started in time. These ran on earlier code:
 
@@ -16,7 +65,7 @@ the last two with and without differences. The last row lacks 0588c3ef and 2da5b
 
 No seed showed a loss or a wrong answer.
 
-## Every failure
+### Every failure
 
 | seeds | what happened | state |
 | --- | --- | --- |
@@ -27,7 +76,7 @@ No seed showed a loss or a wrong answer.
 | 61003327, 11062001065, 11062001686 | A round had too few witnesses. | The same. |
 | 561000097, 10562000140, 1063000446 | The last audit asked a node that was no longer a replica. In the first, which was replayed, a slow node took its seat back during the audit. | The audit now asks again in that case only. |
 
-## Planted bugs that were found by luck
+### Planted bugs that were found by luck
 
 Five planted bugs showed in only one of 40 to 220 chosen seeds, so a change to the node could run `TestInnerBuild` out of time.
 Each now has a scenario in `lab/simulation/aimed_test.go`, which shows it in 18 to 20 of 20 seeds.

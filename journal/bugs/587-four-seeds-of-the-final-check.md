@@ -22,6 +22,7 @@ Both seeds were run again on the rebuilt main path, just before commit 5949ff59.
 
 - Seed 584000280 still fails, and so did 97007993. Three nodes work, and one's disk takes up to 3 s for each half of each call. It is marked slow, but there is no spare, and two disks will do only while the third node is down. With a spare, its shards would move.
   Nothing is stuck. The first scenario gives the node memory for one sum, and the second gives it one worker, so it makes its shards' results one after another, at about 16 s each. To count such a node as down would give receipts from two disks where three are promised.
+- Seeds 599000091 and 600000040 [are the same](../seeds-before-the-release.md#20000-seeds-from-100000001).
 - Seed 86018777 passes, as do the two that deleted a copy. That shows little, and its old wait was never traced.
 
 `TestThreeNodesKeepTheirPaceBesideAVerySlowDisk` is expected to fail.
