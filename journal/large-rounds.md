@@ -149,4 +149,4 @@ The added wait runs from the ideal close at 131 s, and only the last bank's rece
 | option | verdict, by argument |
 | --- | --- |
 | Checkpoints 12 s apart, in place of 24 | A typical receipt comes about 6 s sooner, and the added wait is no shorter. Each further checkpoint writes 6.8 GB and sends 2.3 GB beside the uploads, which are on the path |
-| Push the third copy again | The receipt comes at once, and the round [was 50 s longer](#on-twelve-machines-again) |
+| Push the third copy again | The receipt comes at once, but on other machines such a round [closed 50 s later](#on-twelve-machines-again) |

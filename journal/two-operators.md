@@ -87,7 +87,7 @@ Outside scripts that deal a federation with two operators, and then have one of 
 
 ## What is open
 
-- The chain of orders and the roster never shrink. So an operator can leave both longer for good.
+- The chain of orders and the roster never shrink. So an operator can leave both longer for good. That is a limit and has no failing test: each of those orders is valid, the chain is the record that every bank checks from the genesis, and the fault model lets an operator stop the service outright.
 - An operator and a lying node can abandon a round that has receipts, by calling it empty. Only the node that takes the order checks that.
 - Whoever is shown an order without its chain cannot tell that its proposal was withdrawn. So a signed proposal to revoke a node, with a second operator and a lying node, still counts with some readers.
 - A restore can take several turns of the two operators. It took five commands when it had to repeat the rule itself, a new key and a revert.
