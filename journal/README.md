@@ -243,7 +243,7 @@ Entries are not updated when later work changes a figure or [a word](places.md#o
 | [release](release.md) | 0.1.0: its number, its signature, its fixtures, and the first run of the units and images |
 | [status-page](status-page.md) | the page and the metrics |
 | [documentation-site](documentation-site.md) | what building the site found, why plainer pages are not shorter, and what tripped a user who followed them |
-| [manual-trial](manual-trial.md) | a newcomer follows a receipt, and sets up, repairs and restores five nodes, from the manual alone |
+| [manual-trial](manual-trial.md) | a newcomer follows a receipt, and sets up, repairs and restores five nodes, from the manual alone; another follows every remaining guide |
 | [shorter-manual](shorter-manual.md) | what was cut from the manual, what moved to the reference, and why it is still over its aim |
 | **The end** | |
 | [promise-checks](promise-checks.md) | each check of the promises on real processes: its commit, its counts, and the result for each promise |

@@ -60,3 +60,67 @@ orders and workloads. It did not derive the cryptographic argument again, or tra
 **By `wc -w`, the manual still misses its aim of 30,000.** The trial asked for more words, and not fewer. A search for
 similar sentences on different pages found mostly definitions and promises that each page's reader needs. What is left
 to cut is limits and recovery steps, so we stopped.
+
+## The guides that nobody had followed
+
+Before the release, a third model followed the remaining guides at commit ed4ec82b. It had read neither the code nor this
+journal. It used real processes on two cores of a busy machine, and a model of 5,000 parameters unless another is named.
+**No step lost anything or gave a wrong result, and none needed a change to the product.**
+
+| guide | what it ran |
+| --- | --- |
+| an HSM and your own CA | A bank's key and both authorities' in SoftHSM, under a chain of two RSA certificates. That federation then served for the next four rows |
+| certificates and keys | Joining by request and CSV file, a later bank, new private keys, a renewal, a new key after a revocation, new authorities, and an encrypted kit |
+| administration, several models | Two operators, the roster, settings, three added models, a reshape and a removal. A node was added and another drained. Plain and encrypted backups, an export, audits and a rehearsal |
+| runbook, recovery | A full stop with one of five nodes gone, and then two more gone, with a permit. Then a restore onto five new nodes at other addresses |
+| key holders | Four holders were added to that restored federation, and a round published. `dev up --holders 10` |
+| monitoring, the audit log | Every path of the admin port, and a real Prometheus with the alert rules. The log's actions and outcomes were compared with the page |
+| deployment | HAProxy on one address, and etcd 3.4 as the ledger. Each published a round |
+| model files, differences | Folders of a small random GPT-2, as whole weights and as differences. An update from another seed was refused. Nested arrays, `into=`, `each=` and `LazyTensor` |
+| pretrained models, other models, statistics, privacy | Each page's Python, and `Scoring` |
+| sizing | `plan` gave the number of nodes in every row of the table |
+| examples | Trees, fraud and poison gave their pages' figures, within the stated spread |
+| guarantees | The campaign, for 20 s, with no violation |
+
+| what stopped or misled it | the change |
+| --- | --- |
+| After a recovery that left two of five nodes, the runbook resumed the rounds before it added a node. Every `submit` then failed after a minute. With a third node, the round published with all six updates | The runbook and the page on recovery say so |
+| `deal --refound` wanted a request from each new node | The restore's step 2 |
+| The first backup was refused, since the folder above it did not exist | The guide says that it must |
+| `publish` of a key, `node drain` and `model reshape` only made proposals. Only a table on one page said that they need two operators | Each procedure says so |
+| After a revocation, the first operator's `publish` abandoned the open round, which had no receipt. The banks' next `submit` got `round_closed` | The guide says so |
+| `cert rotate` was refused without `--ca`, which the guide gave as optional. Readers were missing from those who must pick up new authorities | Steps 1 and 2 |
+| The trial of differences refused the weight of 3,000 that the other guides use. An added model of differences needs each bank's consent | The example's flags and comments |
+| A new key holder was never told to start, nor the authority to delete `new.pem` | The steps |
+| With one IP address for all nodes, the shipped HAProxy file routed nothing | The page says to route on the nodes' names |
+| `LazyTensor`'s `read` was not described, `describe` lacked `--kit`, and `HSM_PIN` was never set | Each is given |
+| age 1.1, which Debian 12 has, lacks `age-keygen -pq`. Its keys worked | The table says so |
+| A rehearsal prints lines that begin with `LOST` | The guide says what they mean |
+
+These messages could be clearer, and were left as they are:
+
+- The first operator's `node drain` says "Proposed: revoke node node-1".
+- `model add` prints `NAME` in the command for the banks' consent, although it knows the name.
+- `model add --differences --step-bound 0.0005` reports a tolerance of 0.001, although the error is at most half the step bound.
+- `plan --differences` can show a smaller upload for a tighter tolerance, since that plan has no room for a flag on each zero, and it does not say so.
+
+**It did not run** systemd, containers or Kubernetes, for which the machine has no engine, nor S3, Grafana or most of the
+runbook's alerts. It loaded no public model, because the hub's client crashed on this machine's setting for a timeout.
+So `make example-transformers` and `make check-models` did not run.
+
+### The length
+
+Over half of the page on model files was rules for founders, and is now a page of the reference. Nothing was cut.
+The 17 guides have about 21,300 words by `wc -w`, from 22,300, and 18,000 without code blocks and table marks.
+
+### Old measurements in the known issues
+
+| the issue said | the later evidence | now |
+| --- | --- | --- |
+| Receipts wait up to 12 s when a site goes or returns | [20 s, against 15 s with no fault](where-the-time-goes.md#three-sites-again-commit-2a012cfa) | It links to the page of figures |
+| Saturated nodes took up to 11 s to publish | [2.5 s after the last receipt, but the last bank had the result 32 s later](where-the-time-goes.md#10000-banks-after-the-collapse-was-mended) | It describes the slow download |
+| Two slow nodes cost a billion parameters 90 s | [Slow machines now take half the bytes, and the wait is for the third copy](where-the-time-goes.md#a-billion-parameters-again) | It describes that wait |
+| A starved leader delays receipts by 8 to 17 s | None | It stays, marked as an earlier commit's |
+| 20,000 seeds have not run again on one commit | [They have](main-path-as-a-whole.md#20000-seeds-of-every-kind), and one stalls | Corrected |
+
+Every other row of the suspected faults and of the gaps in the tests is still open in [the table of verdicts](known-bugs.md), and stays.
