@@ -16,6 +16,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
@@ -169,6 +170,28 @@ func TestAPinnedRoundOutlastsItsRetentionAndItsSnapshot(t *testing.T) {
 		must.Get(operate.Order(w.Context(), w.operator, policy.Instruction{Unpin: 3}))
 		w.round(17, 0, 1, 2)
 		w.within(time.Minute, "the expiry of the round", func(s *rules.State) bool { return s.Rounds[3] == nil })
+	})
+}
+
+func TestAnOlderSnapshotGetsBackToThreeCopies(t *testing.T) {
+	if knownbug.Stands(t, "bug 589", "gets back only 1 of its") {
+		return
+	}
+	inTraining(t, specOfDifferences(3, 0), func(w *training) {
+		for n := uint64(1); n <= 4; n++ {
+			w.round(n, 0, 1, 2)
+			time.Sleep(5 * time.Second)
+		}
+		snapshotsAt := func(node int) int { return len(w.chunksAt(round.NodeName(nodeName(node)), 0)) }
+		w.restartWithout(nodeName(0), true)
+		time.Sleep(2 * time.Minute)
+		kept := snapshotsAt(1)
+		if kept < 2 {
+			w.Fatalf("the other nodes keep %d snapshots, and so no older one", kept)
+		}
+		if got := snapshotsAt(0); got < kept {
+			w.Fatalf("the node gets back only %d of its %d snapshots", got, kept)
+		}
 	})
 }
 

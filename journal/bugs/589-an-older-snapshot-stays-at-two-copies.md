@@ -9,3 +9,5 @@ That is [by design](../revert.md): a replaced snapshot that no pin names is not 
 The newest snapshot and pinned ones do, so the model is not at risk. If every copy of an older one is lost, `round revert` cannot go back as far.
 
 **The remedy** is to pin a round that you may want to go back to.
+
+Expected to fail: `TestAnOlderSnapshotGetsBackToThreeCopies`, in `client`.
