@@ -44,7 +44,7 @@ Besides §F3 above and [the exceptions below](#exceptions-for-differences), thes
 ## Since c092c165
 
 A model that wrote none of them compared [the list of promises](../lab/promises/promises.md) with that of c092c165, row by row. No row is gone, and §S17 and §S18 are new.
-Most changed rows only cite another page. These six say something else.
+Most changed rows only cite another page. These six say something else, and §S5 has gained an exception.
 
 | promise | what changed | verdict |
 | --- | --- | --- |
@@ -54,6 +54,7 @@ Most changed rows only cite another page. These six say something else.
 | §K4 and §A12 | After an expulsion, the new key waits for the open round's quorum | Asked for: "an expulsion lets the open rounds publish unless the operator says otherwise". It keeps receipts that were given up, and `--abandon-open-rounds` is the old behaviour |
 | §Q2 | In a model for trees, a round closes once a job's members are in, even on a bank that is waiting in a queue | The consortium asked that "banks opt in to a job, which then keeps its members", and for quick rounds. It did not ask for this in so many words. No model of c092c165 has it, and [no other layout can get it](attack-on-the-last-changes.md#the-early-close) |
 | §N76 | A new frozen model under PEFT is refused, where it was only logged | Asked for: banks "refuse a difference by name before they send". The changelog has the step for a program that relied on the log |
+| §S5 | An older snapshot that no pinned round needs does not get back to three copies | Open, as [bug 589](bugs/589-an-older-snapshot-stays-at-two-copies.md), and the guarantees name it as an exception. Such snapshots came with `round revert`. Whatever c092c165 kept is still repaired |
 
 ## Where the documents promised less than the consortium asked
 
