@@ -1,9 +1,6 @@
 package voter
 
-import (
-	"github.com/sealedsum/sealedsum/internal/node/voter/etcdfiles"
-	"github.com/sealedsum/sealedsum/internal/node/voter/recovery"
-)
+import "github.com/sealedsum/sealedsum/internal/node/voter/recovery"
 
 // Report is what the node would tell a peer of its log, with the nodes that it knows of. It is for an operator.
 func (v *Voter) Report() recovery.Report {
@@ -13,10 +10,4 @@ func (v *Voter) Report() recovery.Report {
 	}
 	r.Candidates, r.Nodes = v.candidates(r.Log), v.knownNodes()
 	return r
-}
-
-// HasNoLog reports whether a stopped node's ledger folder has no entry, and no sign of one that is damaged.
-func HasNoLog(dir string) bool {
-	c, err := etcdfiles.Folder(dir).Load()
-	return err == nil && c.Log.Last().Index == 0 && c.Damage == nil
 }

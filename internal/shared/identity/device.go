@@ -144,9 +144,6 @@ func isInDevice(key crypto.Signer) bool {
 	return is
 }
 
-// KeyIsInDevice reports whether the owner's private key is.
-func (c *Credentials) KeyIsInDevice() bool { return isInDevice(c.current().key) }
-
 // SecretOfKey returns what stands for the private key in a [KeyFile], to derive other keys from.
 // It stays the same if a signing command is edited.
 func SecretOfKey(keyPEM []byte) []byte {

@@ -85,9 +85,6 @@ func (e *Extremes) addVariances(values []float32, first int) {
 	}
 }
 
-// Worst returns the first value that is not finite, or else the one of the largest magnitude, and its position.
-func (e *Extremes) Worst() (float32, int) { return e.worst, e.worstAt }
-
 // AreFinite reports whether no value was NaN or infinite.
 func (e *Extremes) AreFinite() bool { return badness(e.worst) < infinityBits }
 
