@@ -192,6 +192,8 @@ type wholeNodes struct {
 	sumBytes int
 	// pushBytes is as in MachineConfig.
 	pushBytes int64
+	// awaitLogs is as in MachineConfig.
+	awaitLogs func(context.Context, int64) bool
 	// isThirdMute keeps node-3 from saying which results it holds.
 	isThirdMute atomic.Bool
 
@@ -266,7 +268,7 @@ func (x *wholeNodes) start(names ...round.NodeName) {
 		_, ackKey, _ := ed25519.GenerateKey(nil)
 		machine := NewMachine(MachineConfig{
 			Self: round.Node{Name: name, Zone: x.zones[name]}, AckKey: ackKey, Ledger: l, Peers: directPeers{x, name},
-			Log: quiet, SumBytes: x.sumBytes, PushBytes: x.pushBytes,
+			Log: quiet, SumBytes: x.sumBytes, PushBytes: x.pushBytes, AwaitLogs: x.awaitLogs,
 		})
 		n := machine.NewNode(Config{
 			Signer: x.signers[name], Ledger: l,

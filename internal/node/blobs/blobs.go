@@ -75,7 +75,9 @@ type Config struct {
 	Pace *peers.Pace
 	// MayStore, if set, says whether this model may take so many of the disk's free bytes.
 	MayStore func(bytes, free int64) bool
-	Log      *slog.Logger
+	// AwaitLogs, if set, reports whether enough of the ledger's logs have reached a revision.
+	AwaitLogs func(ctx context.Context, revision int64) bool
+	Log       *slog.Logger
 }
 
 // Store is a node's files.
@@ -89,6 +91,7 @@ type Store struct {
 	view       View
 	log        *slog.Logger
 	largeBytes int64
+	awaitLogs  func(context.Context, int64) bool
 
 	disk      *disk
 	damage    *durable.Damage
@@ -144,6 +147,7 @@ func New(c Config) *Store {
 		},
 
 		largeBytes:  int64(cmp.Or(c.LargeBytes, place.LargeSumBytes)),
+		awaitLogs:   c.AwaitLogs,
 		Cramped:     make(chan round.Number, 1),
 		cleared:     map[round.GroupShard]int{},
 		retirements: retirements{rounds: map[round.Number]retirement{}},

@@ -25,7 +25,7 @@ func (s *Store) DeleteCoveredPieces(state *rules.State) {
 	}
 	maps.DeleteFunc(s.cleared, func(id round.GroupShard, _ int) bool { return id.Round != r.Number })
 	sums, pieces := s.newlyCovered(state, r)
-	if len(pieces) == 0 {
+	if len(pieces) == 0 || !s.isViewLogged() {
 		return
 	}
 	// A crash after this leaves a note of sums whose pieces are still there. A full disk needs the room more.

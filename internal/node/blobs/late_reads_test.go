@@ -53,6 +53,15 @@ func TestALateReadAfterARestartDoesNotHideDamageThatWasFoundUnderTheFilesOtherNa
 	}
 }
 
+// sumWithOther stores a sum of the fixture's content, which this node and one more have reported.
+func (x *fixture) sumWithOther(sum record.PartialSum) {
+	must.Do(x.PutPartial(theSum, sum, content))
+	for _, node := range []round.NodeName{"self", "other"} {
+		report := &record.PartialReport{Round: 1, Node: node, Sums: []record.PartialSum{sum}}
+		x.ledger.AddPartialReport(report, identity.Signer{NotAfter: time.Now().Add(time.Hour)})
+	}
+}
+
 func TestAFileThatIsReadWhileItIsDeletedDoesNotCountAsHeld(t *testing.T) {
 	earlier, later := record.PartialSum{Receipts: 0, Hash: round.HashOf(nil)}, record.PartialSum{Receipts: 1, Hash: hash}
 	for f, remove := range map[File]func(*fixture){
@@ -74,11 +83,7 @@ func TestAFileThatIsReadWhileItIsDeletedDoesNotCountAsHeld(t *testing.T) {
 			onMemoryDisk(t, round.Published, func(t *testing.T, x *fixture, disk *blobstest.Disk) {
 				x.ledger.Nodes = []round.Node{{Name: "gone", Down: true}, {Name: "other"}, {Name: "self"}}
 				must.Do(x.PutPartial(theSum, earlier, nil))
-				must.Do(x.PutPartial(theSum, later, content))
-				for _, node := range []round.NodeName{"self", "other"} {
-					report := &record.PartialReport{Round: 1, Node: node, Sums: []record.PartialSum{later}}
-					x.ledger.AddPartialReport(report, identity.Signer{NotAfter: time.Now().Add(time.Hour)})
-				}
+				x.sumWithOther(later)
 				if overlap(x, disk); x.hasOnDisk(f.name()) || x.Holds(f) {
 					t.Errorf("after a read %s its deletion, %s is on the disk: %t, and counts as held: %t",
 						when, f.name(), x.hasOnDisk(f.name()), x.Holds(f))

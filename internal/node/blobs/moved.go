@@ -92,6 +92,9 @@ func (s *Store) shed(ctx context.Context, state *rules.State, r *round.Round, m 
 	if len(shards) == 0 {
 		return err == nil
 	}
+	if !s.isViewLogged() {
+		return false
+	}
 	// It stops answering for these before it asks, so no two nodes can each delete on the other's word.
 	s.shedding.Store(&files)
 	defer s.shedding.Store(nil)

@@ -1,6 +1,7 @@
 package blobs
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"time"
@@ -99,6 +100,40 @@ func TestARetiredRoundsPiecesStayIfTheCopiesGoWhileASlowDiskIsListed(t *testing.
 			})
 			if must.Do(x.deleteRetired(x.ledger, r)); x.hasOnDisk(firstShard.Piece(hash).name()) != want {
 				t.Errorf("the two copies are lost: %t, and the piece stays: %t", areCopiesLost, !want)
+			}
+		})
+	}
+}
+
+func TestNoRoundsFilesGoOnRecordsThatTheLogLacks(t *testing.T) {
+	for name, c := range map[string]struct {
+		file    File
+		prepare func(*fixture, *round.Round)
+	}{
+		"the result has moved": {theResult, func(x *fixture, r *round.Round) {
+			x.listReplicas()
+			r.Phase, r.ResultReplicas[0][0], r.Former = round.Retired, "successor", []round.NodeName{"self"}
+		}},
+		"the round cannot retire": {firstShard.Piece(hash), func(x *fixture, _ *round.Round) {
+			x.ledger.Nodes = []round.Node{{Name: "gone", Down: true}, {Name: "other"}, {Name: "self"}}
+			x.sumWithOther(record.PartialSum{Receipts: 1, Hash: hash})
+			x.vouched.add(1, 1)
+		}},
+		"the round has expired": {theResult, func(x *fixture, _ *round.Round) {
+			x.ledger.Settings.RetainRounds = 1
+			x.publishLater(3)
+			delete(x.ledger.Rounds, 1)
+		}},
+	} {
+		onMemoryDisk(t, round.Published, func(t *testing.T, x *fixture, _ *blobstest.Disk) {
+			r := x.ledger.Rounds[1]
+			c.prepare(x, r)
+			for _, isLogged := range []bool{false, true} {
+				x.awaitLogs = func(context.Context, int64) bool { return isLogged }
+				x.shed(t.Context(), x.ledger, r, new(move))
+				if x.deleteUnneeded(x.ledger); x.hasOnDisk(c.file.name()) == isLogged {
+					t.Errorf("%s: the log has that: %t, and the file stays: %t", name, isLogged, isLogged)
+				}
 			}
 		})
 	}

@@ -149,18 +149,21 @@ func (s *Store) ForgetPartials(id round.GroupShard, isVoid func(record.PartialSu
 // The newest that three nodes have signed stays too. A sum with two signers is of no use to
 // a new replica once either is revoked, and this disk may lack the pieces of the earlier one.
 func (s *Store) DeleteEarlierPartials(id round.GroupShard, agreed record.PartialSum) {
-	// That sum may also have been found damaged since. An earlier one is then this
-	// disk's only copy of the first receipts.
-	if !s.Holds(partialFile(id, agreed)) {
+	own, state := s.partials.list(id), s.state()
+	if len(own) < 2 {
 		return
 	}
 	var lasting record.PartialSum
-	if own, state := s.partials.list(id), s.state(); len(own) > 1 {
-		for _, sum := range own {
-			if sum.Receipts > lasting.Receipts && sum.Receipts <= agreed.Receipts && state.IsLasting(id, sum) {
-				lasting = sum
-			}
+	for _, sum := range own {
+		if sum.Receipts > lasting.Receipts && sum.Receipts <= agreed.Receipts && state.IsLasting(id, sum) {
+			lasting = sum
 		}
+	}
+	mayGo := func(sum record.PartialSum) bool { return sum.Receipts < agreed.Receipts && sum != lasting }
+	// That sum may also have been found damaged since. An earlier one is then this
+	// disk's only copy of the first receipts.
+	if !slices.ContainsFunc(own, mayGo) || !s.isViewLogged() || !s.Holds(partialFile(id, agreed)) {
+		return
 	}
 	for _, sum := range s.partials.takeEarlier(id, agreed, lasting) {
 		if !s.Holds(partialFile(id, agreed)) {

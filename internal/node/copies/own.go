@@ -40,7 +40,7 @@ func (s *Service) Held(ctx context.Context, n round.Number, asked []api.CopiesQu
 	}
 	held, files := s.look(state, n, asked)
 	if len(files) > 0 && !(s.canRead(ctx, files[int(binary.BigEndian.Uint16(asked[0].Challenge[:]))%len(files)]) &&
-		s.isInEnoughLogs(ctx, state, n, asked)) {
+		s.isInEnoughLogs(ctx, state)) {
 		held.Shards = nil
 	}
 	signature, err := s.Signer.Sign(api.PurposeCopies, held.Message(n, api.HashesOf(asked...)))
@@ -86,24 +86,15 @@ func (s *Service) askForSum(ctx context.Context, id round.GroupID, index int) {
 	})
 }
 
-// isInEnoughLogs is about the receipts' records. Pieces that outlive two disks are of no use without them.
-func (s *Service) isInEnoughLogs(
-	ctx context.Context, state *rules.State, n round.Number, asked []api.CopiesQuestion,
-) bool {
+// isInEnoughLogs is about the records of the receipts, and of any sum or result that stands for their pieces.
+// Files that outlive two disks are of no use without them.
+func (s *Service) isInEnoughLogs(ctx context.Context, state *rules.State) bool {
 	if s.AwaitLogs == nil {
 		return true
 	}
-	var newest int64
-	for _, q := range asked {
-		revision := state.HeadRevision // The round has retired.
-		if receipt, _ := state.ReceiptOf(n, q.Bank); receipt != nil {
-			revision = receipt.Revision
-		}
-		newest = max(newest, revision)
-	}
 	ctx, cancel := context.WithTimeout(ctx, answerWithin)
 	defer cancel()
-	return s.AwaitLogs(ctx, newest)
+	return s.AwaitLogs(ctx, state.Revision)
 }
 
 // placesOf finds some updates among the receipts of the first one's group. It gives no index if the view lacks any.
