@@ -59,6 +59,10 @@ wrong, but 4 of 60 random workloads hung, and so did "kill one for good; next ro
 The window is now a few seconds, and cannot be closed: a restarted voter cannot know that its disk is current. Lose one
 voter for good and the quorum by restarts at nearly the same moment, and an operator must override.
 
+**Seed 1 of `TestCampaign` meets that limit under the race detector,** on five nodes. No log of its first two stalls survives, and it stalled again in the one run that we then made, at commit 41cf2619.
+Node-1 is lost for good in round 1. Node-4 is killed for 8 s in round 3, and is still away when round 4 kills two more. With no spare, node-1 has kept its vote, and the three that restart wait for it or for an operator, as [the manual says](../docs/recovery.md#when-the-ledger-waits) and as their logs said.
+Whether the kills overlap depends on how long round 3 takes. So the product kept its promise, and the campaign draws workloads that the fault model lets wait. We left the test as it is.
+
 **The injector's own fault:** bit rot drawn at random hit a node that held no shard of a very small round, and never
 fired. It now draws among nodes that hold one. A `leader` without a shard is still reported as not fired.
 

@@ -57,6 +57,24 @@ A node whose own log lacks the revision asks the members for the same answer on 
 
 It costs a receipt the third voter's own fsync, which is what the wait was meant to cost.
 
+## Deletions wait too
+
+Only receipts waited for the third log. An independent tester's script then lost an open round on three nodes, in 2 runs of 19 at commit ed4ec82b.
+The survivor had deleted pieces and earlier sums for a sum that three nodes had reported. It had applied those reports, and its log lacked them. After the other two disks were lost, it was that sum's only signer, so nobody copied it, and the pieces were gone.
+
+| option | verdict |
+| --- | --- |
+| **Wait for the log to have the whole view, before any deletion that rests on the view** | Chosen. It covers pieces, earlier sums, the files of retired and expired rounds, and results that have moved |
+| Wait only for the records that each deletion rests on | A log is written in order, so that saves one fsync at most, and each place would need a list of its own |
+| Never wait, and delete later if the log is behind | A slow disk under load is always behind, so sums would pile up |
+| Let new replicas copy a sum that only the survivor has signed | One node could then forge a sum |
+
+A node waits only when it has something to delete, and for at most 2 s before it leaves that to a later pass. With four voters or more it does not wait. A log that stays behind for 20 s is passed over, as for receipts.
+
+A replica that signs for an update now waits for its whole view too, and not only for the entry. A standby has only a sum, which is of no use without its reports.
+The tests are `TestANodeDeletesNothingOnRecordsThatItsLogLacks`, `TestNoRoundsFilesGoOnRecordsThatTheLogLacks` and `TestAStandbySignsForAnUpdateOnlyOnceItsLogHasTheReportsOfItsSum`. Each of the seven waits, taken out alone, fails one of them.
+The simulation's ledger never loses a write, so no seed could have found this.
+
 ## The voter in the middle leads
 
 If only the link between the leader and one voter is cut, the other voter reaches both. The leader already asked it, so as not to take the silent one's vote. Of three voters, it now hands over to that one, and the third log catches up.

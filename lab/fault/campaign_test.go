@@ -107,7 +107,9 @@ func pick[T any](r *rand.Rand, from ...T) T { return from[r.IntN(len(from))] }
 // randomWorkload has a quorum of ordinary banks, so nearly every moment comes. Its
 // faults stay within what the system promises to survive by itself: a round
 // destroys the data of at most one node, and a node that is lost for good is
-// the only fault of its round. So every round must publish.
+// the only fault of its round. So every round must publish, unless later faults
+// restart most of the voters while that node has its vote: the ledger then waits
+// for an operator, and the run fails. Seed 1 can (journal/fault-injection.md).
 func randomWorkload(seed int) string {
 	r, text := rand.New(rand.NewPCG(uint64(seed), 0)), new(strings.Builder)
 	table := func(format string, args ...any) {
