@@ -71,9 +71,10 @@ func TestAStandbySignsForAnUpdateOnlyOnceItsLogHasTheReportsOfItsSum(t *testing.
 		state := x.state()
 		receipt, _ := state.ReceiptOf(1, bankName(0))
 		standby := must.Get(x.node(state.Rounds[1].Groups[0][0].Standby()))
+		asked := []api.CopiesQuestion{{Bank: receipt.Bank, Digest: receipt.Digest}}
 		for _, revision := range []int64{receipt.Revision, state.Revision} {
 			logged.Store(revision)
-			held := must.Get(standby.Copies.Held(x.Context(), 1, []api.CopiesQuestion{{Bank: receipt.Bank, Digest: receipt.Digest}}))
+			held := must.Get(standby.Copies.Held(x.Context(), 1, asked))
 			if hasReports := revision == state.Revision; len(held.Shards) > 0 != hasReports {
 				x.Errorf("promise 11: its log has the reports: %t, and it signs for the shards %v", hasReports, held.Shards)
 			}
