@@ -79,7 +79,7 @@ journal. It used real processes on two cores of a busy machine, and a model of 5
 | model files, differences | Folders of a small random GPT-2, as whole weights and as differences. An update from another seed was refused. Nested arrays, `into=`, `each=` and `LazyTensor` |
 | pretrained models, other models, statistics, privacy | Each page's Python, and `Scoring` |
 | sizing | `plan` gave the number of nodes in every row of the table |
-| examples | Trees, fraud and poison gave their pages' figures, within the stated spread |
+| examples | Trees, fraud, poison and privacy gave about their pages' figures. Flower and FLARE each ran three rounds. Flower took 270 s on those cores, after a first try was ended at 250 s |
 | guarantees | The campaign, for 20 s, with no violation |
 
 | what stopped or misled it | the change |
