@@ -24,6 +24,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
 	"github.com/sealedsum/sealedsum/internal/admin/operate"
+	"github.com/sealedsum/sealedsum/internal/node/blobs"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
@@ -426,17 +427,37 @@ func playBesideAModelThatFillsTheDisks(t *testing.T, thirdNodeReturns bool) {
 	}
 	for n := uint64(1); n <= policy.DefaultRetainRounds+1; n++ {
 		ctx := clustertest.Context(t)
-		for _, bank := range small {
-			err := x.forLackOfRoom(ctx, func() error {
+		for i, bank := range small {
+			submit := func() error {
 				_, err := bank.Submit(ctx, n, 1, slices.Repeat([]float32{smallValue(n, "")}, parameters))
 				return err
-			})
+			}
+			err := x.forLackOfRoom(ctx, submit)
+			// The last rounds have room only once a checkpoint has replaced their own first pieces. That takes about as
+			// long as the bank's patience, so a refusal counts only if it outlasts the checkpoint.
+			if err != nil && thirdNodeReturns && i > 0 && x.awaitCovered(ctx, "small", n, i) {
+				err = x.forLackOfRoom(ctx, submit)
+			}
 			if err != nil {
 				t.Fatalf("the small model is refused in round %d: %v", n, err)
 			}
 		}
 		must.Get(small[0].Fetch(ctx, n, clustertest.Patience))
 	}
+}
+
+// awaitCovered reports whether a node comes to delete the pieces of so many receipts of an added model's round.
+func (x *smallDisks) awaitCovered(ctx context.Context, name string, n uint64, receipts int) bool {
+	for clock.Sleep(ctx, 50*time.Millisecond) {
+		for _, node := range x.Nodes() {
+			note, _ := os.ReadFile(filepath.Join(node.DataDir, "store", blobs.ModelFolder(name), "covering"))
+			if bytes.Contains(note, fmt.Appendf(nil, `"round":%d,`, n)) &&
+				bytes.Contains(note, fmt.Appendf(nil, `"receipts":%d,`, receipts)) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func TestANodeWithNoRoomForOneModelHoldsUpNeitherThatNorTheOthers(t *testing.T) {
