@@ -692,6 +692,8 @@ class Nemesis:
             self.cluster.note_exits([node])
             if not (process := self.cluster.processes.pop(node, None)):
                 return
+        while not getattr(process, "last_words", None) and now() < process.since + 10:
+            time.sleep(0.01)  # no program can catch SIGTERM before it has begun, which its first line shows
         process.terminate()
         try:
             process.wait(PATIENCE_S)
