@@ -178,6 +178,10 @@ func (p *mailPoll) take(from round.NodeName, a timed[mailAnswer], err error) err
 	if hasQueued {
 		if p.queueAt = ""; err == nil || refusal.Is(err, refusal.Overloaded) {
 			q.queued += a.took
+		} else if !isRefusal(err) {
+			// The next node may be silent too, and fail before the hold has ended. The bank would then wait at each node
+			// of a lost site in turn, and the round could close without it (journal/a-crowd-that-waits.md).
+			p.isHeld = false
 		}
 	}
 	switch {
