@@ -120,3 +120,49 @@ A node took about 55 MB/s of updates here, and 63 to 72 MB/s with Harrowgate's 3
 | The sampling of the metrics | 5% of it | It is the measurement's |
 
 **With a site lost, 1,498 banks were left out,** although they had come in time. The close is [put off by at most one more deadline](time-that-is-owed.md), and ten nodes needed more than those 300 s. That bound is what keeps a liar from holding a round, so we left it.
+
+## Banks that waited at a lost site
+
+At commit ed4ec82b, 10,000 banks on 15 separate machines lost a site, and the round closed after 261 s, well within its bound. **Three banks were left out all the same.**
+The doors had been empty for about 30 s. The three had begun in time, but had the key only 2, 31 and 41 s after the close. So no node had heard from them, and none was owed anything.
+
+A bank waits at one node, and now and then asks another whether it has room. In a crowd it pauses for 15 s between those questions. A dial to a silent node also fails after 15 s.
+The bank then went to wait at the next node, and its pause began anew. The nodes that it doubts come last in its list, so it could wait at all five of the lost site in turn, and ask nobody else.
+The banks keep no log, so this is from the code, and from a test that plays such nodes in virtual time.
+
+**A node that fails without a word now ends the pause.** The cells are the seconds from the end of the crowd until the bank has its key, in 690 orders of the nodes and lengths of the crowd.
+
+| | 90% | 99% | the longest |
+| --- | --: | --: | --: |
+| before | 2 | 35 | 74 |
+| the bank does not wait at a node that it knows to be silent | 2 | 35 | 74 |
+| silence ends the pause | 2 | 7 | **16** |
+| both | 2 | 7 | 16 |
+
+The first idea gained nothing, and was left out. One dial of 15 s remains, and a round waits only 10 s for a bank that nobody hears. So a bank can still be left out if it turns to a lost node just as the last queue ends.
+A shorter limit for a newcomer's TCP connection would end that. But a full node is slow to accept too, and we had no run of a crowd to show what more dials would cost it.
+
+## What a compact upload costs
+
+Nodes spend 12 to 14.6 core-seconds on a GB of this workload, and 8 on one of Harrowgate. We looked for cheap gains in profiles of three runs on a busy machine, and of four separate machines after the loss of a site. **We found none, and changed nothing.**
+
+| part of the nodes' own time | separate machines | 400 banks in three sites | `node-compact`, 150 banks | 4,000 banks of 1.1 MB |
+| --- | --: | --: | --: | --: |
+| receiving, decrypting and hashing pieces | 27% | 15% | 26% | 7% |
+| handshakes | 4% | 3% | 2% | 13% |
+| the collector | 5% | 1% | 1% | 4% |
+| the fold and its sums | 4% | 5% | 6% | 3% |
+| waits for the manifest | 1% | 1% | under 1% | 1% |
+| growing stacks | 1% | 1% | 1% | 1% |
+
+The last three columns include the nodes' start, and the second and the last had their data in memory. With 4,000 banks in one group, the largest scans of all receipts took 0.8% and 0.4%. So nothing grows with the square of the banks.
+A bank with an update of 1.1 MB cost 24 ms in all, where one of this workload costs about 200 ms on separate machines. The rest of the difference from Harrowgate is probably in the bytes. A bank downloads 0.6 bytes for each that it uploads, against 0.07, and 0.68 go between nodes, against 0.39.
+The node's own time is under a third of those machines', so a hundredth of it is little.
+
+| weighed, and not built | the most that it could gain |
+| --- | --- |
+| A table of the fingerprint's coefficients for rows, which are hashed anew for each ciphertext | 0.7% of the node's own time |
+| No look at the disk's free room while a slow piece arrives | 0.6%, in a run with many stragglers |
+| Banks go on sending both copies while a close is put off | About 3% of the round (*estimated*). A bank that takes longer for it could miss the close |
+
+The 28% of idle time in an earlier round with a site lost probably counted the five lost nodes. In this round the ten that were left were 12 to 27% idle. Five of them had no queue for the last 30 s or more of the others' queues, which is [a matter of groups](groups-behind.md#the-helpers-site).

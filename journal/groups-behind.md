@@ -52,6 +52,37 @@ Each shard took the least loaded spare of the whole cluster. When one of three s
 since all groups had lost as much. A bank downloads over a connection to each node of its group, so 10,000 banks would have opened about 7,600 at each node, of the 8,192 that it allows.
 A group now keeps its two nodes for the pieces, and one helper stands by. That makes 3,000 on average. These are counts from the placement, and not timings.
 
+### The helper's site
+
+With two sites left, every piece needs a node in each. So only a helper in the site of a group's slower node can take shards from that node. The helper was the least loaded spare of either site.
+In a test with one node of half the speed, that node kept all of its nine shards in 10 of 15 cases. The helper is now the quickest node in the slower node's site, and each group that a node helps already counts as a third more work.
+If no speeds are known, nothing has changed.
+
+We first counted, from the placement alone. The cells say how much longer the busiest node needs than if all shared the work by their speeds, as the median and the 90th percentile of 400 clusters of 15 nodes.
+The speeds' logarithms were normal with a deviation of 0.2. On separate machines that was 0.13 to 0.19 while all nodes had work, and speeds one to three minutes apart had a correlation of 0.3 to 0.7.
+
+| the speeds after the loss | before | now |
+| --- | --- | --- |
+| stay as they were | 1.30; 1.51 | 1.17; 1.28 |
+| have a correlation of 0.7 with those before | 1.31; 1.53 | 1.25; 1.38 |
+| are drawn anew | 1.36; 1.64 | 1.37; 1.64 |
+
+With all three sites the figure is 1.10. To count a helped group as 0.15 gave the same, but put more groups on one helper, and lost 4% in the last row.
+
+Then 1,200 banks sent the updates of `network-three-sites.toml` within 20 s to 15 nodes with about 0.45 cores each, drawn in that way. Site c was cut off after a tenth of the bytes. There were no stragglers, and no delay between the sites.
+Old and new ran alternately on 32 idle cores, two draws side by side, and every sum was checked. The cells are seconds, before and after the change.
+
+| draw | 1 | 2 | 3 | 4 | 5 | 6 |
+| --- | --- | --- | --- | --- | --- | --- |
+| until 98% had a receipt | 64; 53 | 56; 50 | 48; 48 | 53; 49 | 60; 55 | 54; 50 |
+| from 20% to 98% | 38; 40 | 36; 39 | 35; 36 | 38; 37 | 42; 40 | 41; 36 |
+| until the close | 91; 63 | 94; 84 | 78; 75 | 66; 68 | 81; 82 | 79; 66 |
+
+**These runs do not establish a gain.** The first row favours the change by 1 to 18%, but in draws 1 and 2 only the old code's receipts stood still for about 10 s after the loss, which we cannot put down to the helper. The second row shows no difference.
+Such a round also has time for only one move. We kept the change for its counts, by which it should be worth about 4% on separate machines. The last row is that of [a few banks that came back late](a-crowd-that-waits.md#banks-that-waited-at-a-lost-site).
+
+To choose the helper anew whenever speeds are recorded would follow them better, but would give a group more nodes and its banks more connections. It was not built.
+
 ## Limits
 
 - A starved node keeps its vote, and a bank that has not heard of the mark still asks it for the key. With a starved leader, the p99 receipt wait was 8 to 17 s.
