@@ -186,7 +186,7 @@ Entries are not updated when later work changes a figure or [a word](places.md#o
 | [groups](groups.md) | groups of banks, each on a few nodes, and why that is safe |
 | [cost-of-a-bank](cost-of-a-bank.md) | groups with thousands of banks: the voters, slow pieces, and what breaks first at 100,000 |
 | [shared-calls](shared-calls.md) | a crowd's reads and writes of the ledger wait for a common tick, and a quick round's do not |
-| [a-crowd-that-waits](a-crowd-that-waits.md) | why 10,000 banks brought down a slow ledger, and what they now do instead |
+| [a-crowd-that-waits](a-crowd-that-waits.md) | why 10,000 banks brought down a slow ledger, what they now do instead, and what their uploads cost |
 | [cheaper-receipts](cheaper-receipts.md) | the witness's log, receipts in batches, few shards and kept connections, and why a bank still costs 11 ms |
 | [placement](placement.md) | rings, triples and random sets |
 | [shares-by-speed](shares-by-speed.md) | measuring a node's processor, disk and link, and moving shards within a round |

@@ -139,7 +139,7 @@ The banks keep no log, so this is from the code, and from a test that plays such
 | silence ends the pause | 2 | 7 | **16** |
 | both | 2 | 7 | 16 |
 
-The first idea gained nothing, and was left out. One dial of 15 s remains, and a round waits only 10 s for a bank that nobody hears. So a bank can still be left out if it turns to a lost node just as the last queue ends.
+The first idea gained nothing, and was left out. One dial of 15 s remains, and a round waits only 10 s for a bank that nobody hears. So a bank can still be left out if it turns to a lost node just as the last queue ends ([bug 590](bugs/590-a-bank-dials-a-lost-node-as-the-round-closes.md)).
 A shorter limit for a newcomer's TCP connection would end that. But a full node is slow to accept too, and we had no run of a crowd to show what more dials would cost it.
 
 ## What a compact upload costs
@@ -165,4 +165,4 @@ The node's own time is under a third of those machines', so a hundredth of it is
 | No look at the disk's free room while a slow piece arrives | 0.6%, in a run with many stragglers |
 | Banks go on sending both copies while a close is put off | About 3% of the round (*estimated*). A bank that takes longer for it could miss the close |
 
-The 28% of idle time in an earlier round with a site lost probably counted the five lost nodes. In this round the ten that were left were 12 to 27% idle. Five of them had no queue for the last 30 s or more of the others' queues, which is [a matter of groups](groups-behind.md#the-helpers-site).
+The 28% of idle time in an earlier round with a site lost probably counted the five lost nodes. In this round the ten that were left were 12 to 27% idle. Five of them had no queue 30 s before the last queue ended, which is [a matter of groups](groups-behind.md#the-helpers-site).

@@ -59,7 +59,7 @@ In a test with one node of half the speed, that node kept all of its nine shards
 If no speeds are known, nothing has changed.
 
 We first counted, from the placement alone. The cells say how much longer the busiest node needs than if all shared the work by their speeds, as the median and the 90th percentile of 400 clusters of 15 nodes.
-The speeds' logarithms were normal with a deviation of 0.2. On separate machines that was 0.13 to 0.19 while all nodes had work, and speeds one to three minutes apart had a correlation of 0.3 to 0.7.
+The speeds' logarithms were normal with a deviation of 0.2. On separate machines that was 0.13 to 0.49, apart from the first seconds, and speeds one to three minutes apart had a correlation of 0.3 to 0.7.
 
 | the speeds after the loss | before | now |
 | --- | --- | --- |

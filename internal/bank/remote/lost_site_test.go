@@ -12,6 +12,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/mail"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/round/roundtest"
@@ -71,17 +72,31 @@ func lateAfterCrowd(t *testing.T, crowded time.Duration, siteOf func(node int) i
 	return late
 }
 
-// A round is kept open only for the banks that some node hears from.
-func TestABankInACrowdDoesNotWaitAtOneLostNodeAfterAnother(t *testing.T) {
+// latestAfterCrowd is the worst of that over many orders of the nodes, and lengths of the crowd.
+func latestAfterCrowd(t *testing.T) (latest time.Duration) {
 	for first := range 15 {
 		for crowded := 10 * time.Second; crowded < 5*time.Minute; crowded += 13 * time.Second {
-			late := max(
+			latest = max(latest,
 				lateAfterCrowd(t, crowded, func(node int) int { return (first + node) % 15 / 5 }),
 				lateAfterCrowd(t, crowded, func(node int) int { return (first + node) % 3 }),
 			)
-			if late >= 2*timing.Handshake {
-				t.Errorf("from node %d on, a crowd of %v kept the bank out for %v longer", first, crowded, late)
-			}
 		}
+	}
+	return latest
+}
+
+func TestABankInACrowdDoesNotWaitAtOneLostNodeAfterAnother(t *testing.T) {
+	if late := latestAfterCrowd(t); late >= 2*timing.Handshake {
+		t.Errorf("it came back %v after the crowd had gone", late)
+	}
+}
+
+// A round is kept open for 10 s after a node has last heard from a bank.
+func TestABankIsBackBeforeTheRoundGivesItUp(t *testing.T) {
+	if knownbug.Stands(t, "bug 590", "after the crowd had gone") {
+		return
+	}
+	if late := latestAfterCrowd(t); late >= 10*time.Second {
+		t.Errorf("it came back %v after the crowd had gone", late)
 	}
 }
