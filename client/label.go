@@ -15,6 +15,8 @@ type label struct {
 	previous *record.Manifest
 	// repeats is the earlier round whose sum has the same integers, or 0. Nor is it kept.
 	repeats round.Number
+	// unseenSum is why Among could not yet be chosen. No update leaves the bank with it set.
+	unseenSum error
 }
 
 // passesOver reports whether the bank is about to sign that an earlier round n is not in the chain.

@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -35,7 +36,7 @@ func (b *Bank) chooseAmong(ctx context.Context, l *label, name round.Hash, value
 		!slices.ContainsFunc(whole.values, func(value int64) bool { return value != 0 }) {
 		return nil
 	}
-	m, err := b.lastSumWith(ctx, l.Round, name)
+	m, err := b.lastSumWith(ctx, l, name)
 	if m == nil {
 		return err
 	}
@@ -55,9 +56,13 @@ func (b *Bank) chooseAmong(ctx context.Context, l *label, name round.Hash, value
 	return err
 }
 
-// lastSumWith returns the manifest of the last round but n that has some values of this bank's, or nil.
-func (b *Bank) lastSumWith(ctx context.Context, n round.Number, values round.Hash) (*record.Manifest, error) {
-	offers, err := b.state.OtherOffers(history.Offer{Round: n, Values: values})
+// errUnseenSum marks a round that may publish just after chooseAmong has looked at it, which must then look again.
+var errUnseenSum = errors.New("these same numbers were sent to another round, whose banks are not known yet")
+
+// lastSumWith returns the manifest of the last round but l's that has some values of this bank's, or nil.
+// It notes in l if a later one may still turn out to have them.
+func (b *Bank) lastSumWith(ctx context.Context, l *label, values round.Hash) (*record.Manifest, error) {
+	offers, err := b.state.OtherOffers(history.Offer{Round: l.Round, Values: values})
 	for _, earlier := range slices.Backward(slices.Sorted(maps.Values(offers))) {
 		m, _ := b.state.Manifest(earlier) // One that cannot be read is as good as gone.
 		if m == nil {
@@ -68,6 +73,9 @@ func (b *Bank) lastSumWith(ctx context.Context, n round.Number, values round.Has
 		}
 		if err == nil && slices.ContainsFunc(m.Banks, func(e record.Entry) bool { return e.Bank == b.cluster.Bank() }) {
 			return m, nil
+		}
+		if err != nil && refusal.From(err).Retry {
+			l.unseenSum = fmt.Errorf("%w: %w", errUnseenSum, err)
 		}
 		err = nil // checkOffer decides about a round that shows no sum.
 	}

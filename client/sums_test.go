@@ -7,10 +7,12 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/sealedsum/sealedsum/client"
 	"github.com/sealedsum/sealedsum/internal/admin/dealer"
 	"github.com/sealedsum/sealedsum/internal/bank/holder"
+	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/holders"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
@@ -75,6 +77,39 @@ func TestASumAmongSomeBanksNeedsThemAll(t *testing.T) {
 		_, err := client.ConnectThrough(bank, w.networkOf(must.Get(kit.Open(dir)))).
 			SubmitIntegers(w.Context(), 1, make([]int64, 100))
 		w.expectRefusal(promiseOfSums, "a quorum of three", err, client.ErrTerms, "a quorum of them all")
+	})
+}
+
+// The bank looks for a sum with its numbers just before round 1 publishes, and comes to round 2 just after.
+func TestNumbersThatAreRepeatedAsTheirSumPublishesAreHeldToItsBanks(t *testing.T) {
+	t.Run("one key", func(t *testing.T) { repeatAsTheSumPublishes(t, summedSpec(4, 0)) })
+	t.Run("key holders", func(t *testing.T) { repeatAsTheSumPublishes(t, summedSpec(4, 4)) })
+}
+
+func repeatAsTheSumPublishes(t *testing.T, spec dealer.Spec) {
+	inMemory(t, spec, func(w *world) {
+		send := func(n uint64, i int) error {
+			_, err := w.bank(i).SubmitIntegers(w.Context(), n, slices.Repeat([]int64{7}, 100))
+			return err
+		}
+		for i := range 3 {
+			must.Do(send(1, i))
+		}
+		hasCome, isOpen, answer := make(chan struct{}), make(chan struct{}), make(chan error, 1)
+		come := sync.OnceFunc(func() { close(hasCome) })
+		w.intercept(func(e *exchange) {
+			if strings.HasSuffix(e.URL.Path, "/rounds/2/begin") {
+				come()
+				<-isOpen
+			}
+			e.deliver()
+		})
+		go func() { answer <- send(2, 0) }()
+		<-hasCome
+		must.Do(send(1, 3))
+		w.within(time.Minute, "round 2 opens", func(s *rules.State) bool { return s.Newest == 2 })
+		close(isOpen)
+		w.expectRefusal(promiseOfSums, "the same numbers", <-answer, client.ErrTerms, "in the sum of round 1")
 	})
 }
 
