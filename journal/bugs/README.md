@@ -596,3 +596,4 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [588](588-a-publish-does-not-name-the-model.md) | `publish` does not name the model in which it fails, and holds the others back | fixed |
 | [589](589-an-older-snapshot-stays-at-two-copies.md) | An older snapshot of a model of differences does not get back to three copies | open |
 | [590](590-a-bank-dials-a-lost-node-as-the-round-closes.md) | A bank that dials a lost node just as the last queue ends can be left out | open |
+| [591](591-repeated-numbers-as-their-sum-publishes.md) | Numbers that are repeated just as their sum publishes can go to other banks | fixed |
