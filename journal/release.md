@@ -62,3 +62,35 @@ Two things tripped us:
 
 Podman's default runtime, `crun` 1.8, does not support these machines' mix of both kinds of cgroup, so Podman ran with `runc`. Docker ran with `--iptables=false`. The machines capped open files
 at 20,000, so the unit's higher limit is untested. We had no Kubernetes, and its manifests still say that they have never run.
+
+## The last trial before 0.1.0
+
+Each of these began from a fresh clone, on a busy machine.
+
+| what | commit | result |
+| --- | --- | --- |
+| `make build`, `pip install ./python` and `make demo` | ed4ec82b | passed |
+| `make test` | ed4ec82b | 3,689 tests passed, and one failed by chance. That was [bug 591](bugs/591-repeated-numbers-as-their-sum-publishes.md), which is fixed. The whole was not run again. It used 55 minutes of processor time, so the aim of 15 minutes on two cores is far off |
+| `make wheel`, and an install from a local git URL | 8155d0d1 | With the clone moved away and no Go on the path, each ran both of the README's rounds and trained the trees of their guide |
+| `make release`, signed with a throwaway key | 8155d0d1 | The guide's commands passed all 38 files. The wheel for amd64 did the same as those two, and the bare programs ran the round with the command. The images were only unpacked. `make release-check` was not run |
+| `make release-fixtures` | ed4ec82b | **Failed.** Its script founded a model from a bare file with a computed table, which is now refused. It now writes a founding file. CI never runs the recorder, so nothing had noticed |
+
+**The upgrade.** Commit c092c165's programs played two rounds, made a backup, and took two of the third round's four updates. After one stop, those of ed4ec82b finished that round and another, and audited the first.
+They then restored the old backup on empty disks with `sealedsum restore`, and played a round. Every bank's average was checked against the plaintext.
+
+| cluster | largest error | tolerance |
+| --- | --- | --- |
+| `standard` on five nodes, with an old upload that was killed halfway | 3.7e-6 | 1e-5 |
+| `compact` on three nodes | 2.3e-6 | 1e-5 |
+| five nodes and four key holders | 2.3e-6 | 1e-5 |
+| differences on four nodes | 7.5e-5 | 1e-3 |
+
+Two more clusters were upgraded in the middle of replacing their certificate authorities, one before the renewal and one after it. Both finished the replacement by letter.
+
+**The breaks.** We compared the two builds' commands, flags, public Python and Go names, JSON fields, metrics, variables and protocol pages. The changelog had every removal that its documents named.
+It lacked four steps for a client of one's own, and now has them. The OpenAPI file still had the version 4, and a test now holds it to the release.
+
+**The fixtures and the number.** A changelog that names a release must have that release's fixtures, and the rolling upgrade starts from the commit that added them. So they were first kept under the name of the commit that wrote them, 6b79d0dd.
+CI then runs them whether or not there is a release, and the release only renames their folder. No stored format changed in between.
+
+**Untidy files.** `deal` was given 60 variants of a CSV file of banks, and 29 of a cluster file, as spreadsheets and editors save them. It misread none, and refused 42.
