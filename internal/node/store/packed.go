@@ -15,6 +15,7 @@ import (
 	"sync"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/sys/unix"
 )
 
 // maxAppendingBytes bounds the records on their way to the disk. More would
@@ -30,6 +31,7 @@ type Packed struct {
 	*Store
 	element   string // the folders' name, between slashes
 	appending *semaphore.Weighted
+	depth     *depth
 
 	mu    sync.Mutex
 	packs map[string]*pack
@@ -41,6 +43,7 @@ func (s *Store) Pack(folder string) *Packed {
 		Store:     s,
 		element:   "/" + folder + "/",
 		appending: semaphore.NewWeighted(maxAppendingBytes),
+		depth:     newDepth(),
 		packs:     map[string]*pack{},
 	}
 }
@@ -206,7 +209,7 @@ func (p *Packed) append(k *pack, files []file) error {
 		files[i].path, files[i].offset = r.path, end
 		end = files[i].end()
 	}
-	synced, err := writeRecords(files)
+	synced, err := writeRecords(files, p.depth.limit(unix.Pwritev))
 	if synced {
 		p.fsyncs.Add(1)
 	}
@@ -264,7 +267,7 @@ func (k *pack) mendHeader(f file) error {
 	}
 	head, err := f.head()
 	if err == nil {
-		_, err = f.write(head)
+		_, err = f.write(unix.Pwritev, head)
 	}
 	return err
 }
