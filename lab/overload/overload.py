@@ -77,7 +77,10 @@ def goodput(programs: Path, name: str, loads: list[float]) -> list[str]:
         outcome = shortage.play(programs, banks, shortage.deadline_s)
         faults += outcome.faults()
         receipts[load] = outcome.receipts_within(shortage.deadline_s) if outcome.report.get("rounds") else 0
-        print(f"{name} at {load:g}x: {receipts[load]} receipts in time, of {banks} banks", flush=True)
+        # An update is larger in a larger federation, so the same bytes make fewer receipts.
+        mb = receipts[load] and receipts[load] * outcome.report["rounds"][0]["update_bytes"] / 1e6
+        got = f"{receipts[load]} receipts in time ({mb:.0f} MB)"
+        print(f"{name} at {load:g}x: {got}, of {banks} banks", flush=True)
     best = max(receipts.values())
     low = [load for load in loads if load > 1 and receipts[load] < LEAST_SHARE * best]
     return faults + [f"{receipts[load] / best:.0%} of the best goodput at {load:g}x" for load in low]
