@@ -176,6 +176,7 @@ Entries are not updated when later work changes a figure or [a word](places.md#o
 | [admission](admission.md) | signed tickets, measured links, and a meter for each bank |
 | [door](door.md) | a bank that waits costs almost nothing, and uploads begin as the node's measurements allow |
 | [window](window.md) | why busy nodes let in too many uploads, and a bound on those between the door and the entry |
+| [slow-disks](slow-disks.md) | why entries did not become receipts at slow disks, a short queue there, and what overload still misses |
 | [attack-on-the-door](attack-on-the-door.md) | what an attack on that broke, and what held |
 | [trust](trust.md) | signed orders, updates and results, so that no single node or operator is trusted |
 | [beliefs](beliefs.md) | an update enters only a sum that its bank signed it for; orders take two nodes; initial weights by digest |

@@ -1,5 +1,7 @@
 # A window between the door and the entry
 
+**Since then:** The stalls at slow disks [have been traced and mended](slow-disks.md), and narrow links have been run.
+
 ## The problem
 
 Five nodes with half a core between them gave fewer receipts under overload than at c092c165 ([half a byte](half-a-byte.md#overload)).
@@ -131,7 +133,7 @@ Starved nodes in far sites now have a wider window than the measurements above h
 
 ## What stands in the way
 
-- **Slow disks gain nothing,** since their nodes are not busy. The ledger's writes and the sums share the disk with about eight pieces, and a cycle takes 3 to 7 s. [A short queue at the disk](trials/a-short-queue-at-a-slow-disk.patch)
+- **Slow disks gain nothing,** since their nodes are not busy. The ledger's writes and the sums share the disk with about eight pieces, and a cycle takes 3 to 7 s. [A short queue at the disk](slow-disks.md)
   made that 2 s, but the more frequent checkpoints took the disk from the pieces: 45 receipts and 53 entries at 5x, against 39 and 58, and 53 and 62. It was left out. Narrow links were not run.
 - **The quickest time is never measured again under less load.** A round that starts badly keeps a window that is too wide. A door could drain to its least now and then, at some cost in throughput.
 - **Groups are not in order with each other.** A bank of a slow group waits longer than one of a quick group, whatever the doors do.
