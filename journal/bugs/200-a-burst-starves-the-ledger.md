@@ -55,7 +55,7 @@ A bank whose node has stopped, in a cluster that is starved as well, may lose it
 
 ## Goodput at ten times the load
 
-**Since then:** With [a window](../window.md#starved-nodes), starved nodes keep their goodput at ten times the load. Nodes with slow disks still miss the 85%.
+**Since then:** With [a window](../window.md#starved-nodes), starved nodes keep their goodput at ten times the load. They and nodes with slow disks still miss the 85% now and then, and nodes on narrow links by far ([the last runs](../slow-disks.md)).
 
 §Q11 promises 85% of the best goodput. An independent review measured 63% and 71% with starved nodes at 5a25a4ca. Profiles of five nodes with half a core between them show no one large waste:
 
