@@ -125,7 +125,7 @@ func (o *oracle) noteOwnWrite(ops []ledger.Op) {
 // noteForwarded learns from a voucher that an honest node sends straight to another. The ledger may never get it.
 func (o *oracle) noteForwarded(q *request) {
 	var inquiry api.Inquiry
-	if q.from.role == identity.Node && !q.from.lies && json.Unmarshal(q.body, &inquiry) == nil && inquiry.Vouched != nil {
+	if q.from.role == identity.Node && !q.from.lies && json.Unmarshal(q.inquiry, &inquiry) == nil && inquiry.Vouched != nil {
 		o.noteVoucher(rules.Report{Round: inquiry.Vouched.Round, Results: inquiry.Vouched.Results})
 	}
 }

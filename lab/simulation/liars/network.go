@@ -37,6 +37,8 @@ type request struct {
 	body           []byte
 	// interim takes the answers with a status of 1xx.
 	interim func(http.Header)
+	// inquiry is the body of a question to a witness as it was sent, before a lying receiver could change it.
+	inquiry []byte
 }
 
 // answer is nil if the connection broke.
@@ -81,6 +83,9 @@ func (l link) RoundTrip(r *http.Request) (*http.Response, error) {
 	}
 	if r.Body != nil {
 		q.body, _ = io.ReadAll(r.Body) // it is in memory
+		if strings.HasSuffix(q.route, "/testimony") {
+			q.inquiry = bytes.Clone(q.body)
+		}
 	}
 	l.w.oracle.checkSent(l.from, q)
 	answered := make(chan *answer, 1)
