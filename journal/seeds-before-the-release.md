@@ -2,6 +2,15 @@
 
 [The ranges on the rebuilt main path](main-path-as-a-whole.md#20000-seeds-on-one-commit) come between the two parts of this page. The newest is first.
 
+## 10,000 seeds from 71000001
+
+`make seeds SEEDS=10000 FIRST_SEED=71000001` ran on commit 8ee7544f, which has the fixes below. Two seeds failed, both with a lying node, and neither showed a loss or a wrong answer.
+
+| seed | what happened | verdict |
+| --- | --- | --- |
+| 10071000043 | "A node deleted what is needed" | The oracle was wrong. The liar had added a voucher to a question that an honest node sent it. The oracle took that for the honest node's, and then missed its made-up result on the honest disks. It now reads the question as it was sent, and the seed passes |
+| 71000233 | A node's handler panicked | **A bug.** The liar had spoilt a round's record and left its receipts. A piece that had a receipt then came again, and the rule that takes such a piece gave no round for it |
+
 ## 20,000 seeds from 100000001
 
 `make seeds SEEDS=20000 FIRST_SEED=100000001` ran on commit ed4ec82b. Five seeds failed, and none showed a loss or a wrong answer. The voters' 5,000 passed.
