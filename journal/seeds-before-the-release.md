@@ -9,7 +9,7 @@
 | seed | what happened | verdict |
 | --- | --- | --- |
 | 10071000043 | "A node deleted what is needed" | The oracle was wrong. The liar had added a voucher to a question that an honest node sent it. The oracle took that for the honest node's, and then missed its made-up result on the honest disks. It now reads the question as it was sent, and the seed passes |
-| 71000233 | A node's handler panicked | **A bug.** The liar had spoilt a round's record and left its receipts. A piece that had a receipt then came again, and the rule that takes such a piece gave no round for it |
+| 71000233 | A node's handler panicked | **A bug.** The liar had spoilt a round's record and left its receipts. A piece that had a receipt then came again, and the rule that takes such a piece gave no round for it. It now refuses the piece, also if the record has fewer shards than the receipt |
 
 ## 20,000 seeds from 100000001
 

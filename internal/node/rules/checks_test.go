@@ -169,6 +169,24 @@ type impostor struct {
 
 func (i impostor) Self() identity.Identity { return identity.Identity{Name: i.name} }
 
+func TestAPieceWithAReceiptIsRefusedIfAForgerHasSpoiltItsRound(t *testing.T) {
+	for what, spoil := range map[string]func(*federation){
+		"nothing":          func(*federation) {},
+		"the whole record": func(f *federation) { delete(f.Rounds, 1) },
+		"its last shard":   func(f *federation) { f.Rounds[1].ResultReplicas = f.Rounds[1].ResultReplicas[:1] },
+	} {
+		f := play(t, `
+			next -> 1 open
+			upload x 1
+			commit x 1`)
+		h, hash := f.header("x", 1), f.receiptOf("x").Pieces[1]
+		spoil(f)
+		if _, err := f.Wants(1, h, hash); (err == nil) != (what == "nothing") {
+			t.Errorf("with %s spoilt, the answer is %v", what, err)
+		}
+	}
+}
+
 func TestAPieceOrAClaimMustFitItsRound(t *testing.T) {
 	const promise = "promise 3, that every shard covers the same banks"
 	f := published(t)

@@ -44,9 +44,11 @@ func (s *State) checkKeyAndWeight(r *round.Round, bank round.Bank, key round.Key
 // Wants returns round n if its replicas should store this piece: because the
 // piece may yet get a receipt, or because it has one and is a repair.
 func (s *State) Wants(n round.Number, h record.Header, hash round.Hash) (*round.Round, error) {
-	receipt := s.receipts[n].Of(h.Bank)
-	if receipt != nil && h.Shard >= 0 && h.Shard < len(receipt.Pieces) && receipt.Pieces[h.Shard] == hash {
-		return s.Rounds[n], nil
+	// A forger can spoil the round's record, or change its number of shards, and leave the receipts.
+	r, receipt := s.Rounds[n], s.receipts[n].Of(h.Bank)
+	if r != nil && receipt != nil && h.Shard >= 0 && h.Shard < min(r.Shards(), len(receipt.Pieces)) &&
+		receipt.Pieces[h.Shard] == hash {
+		return r, nil
 	}
 	r, err := s.OpenTo(n, h.Bank)
 	if err != nil {
