@@ -2,6 +2,8 @@
 
 import json
 import os
+import re
+import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
@@ -150,3 +152,21 @@ def a_cluster_on_one_core_restarts_under_300_waiting_banks(f: Federation) -> Non
     error = np.abs(read_tensor(f.folder / "average") - want).max()
     expect(error <= TOLERANCE, f"the round is off by {error:.2g}")
     f.nobody_exited()
+
+
+@case("A19 V3", nodes=5)
+def nodes_that_could_not_unpack_a_backup_do_not_advise_an_override(f: Federation) -> None:
+    """Bug 592. Only one node has the backup, as if the others' disks had been full."""
+    f.play()
+    f.backup()
+    f.kill(*f.nodes)
+    for node in f.nodes:
+        shutil.rmtree(f.data(node))
+    f.must("dev", "restore", "--dir", f.kits, "--first-round", 100, f.folder / "backup", *f.nodes)
+    for node in f.nodes[1:]:
+        shutil.rmtree(f.data(node))
+    f.start(*f.nodes)
+    give_up = now() + 60
+    while not re.search(r"lost their logs|restore", advice := f.readiness(f.nodes[0])[1]) and now() < give_up:
+        time.sleep(0.2)
+    expect("restore" in advice and "--first-round" not in advice, f"the restored node says: {advice}")
