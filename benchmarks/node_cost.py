@@ -15,9 +15,12 @@ import resource
 import subprocess
 import sys
 import tempfile
+import time
 from pathlib import Path
 
 NODES, CORES_PER_NODE = 3, 2
+# A new cluster times its processors once, which is no part of a round's cost.
+SETTLE_S = 8
 
 
 def on_cores(cores: list[int], *words: object) -> list[str]:
@@ -43,6 +46,7 @@ def play(programs: Path, workload: Path, port: int, cores: list[int]) -> None:
             node = cleanup.enter_context(subprocess.Popen([*daemon, "run", *kit], stderr=subprocess.DEVNULL))
             cleanup.callback(node.kill)
             pids.append(node.pid)
+        time.sleep(SETTLE_S)
         before = resource.getrusage(resource.RUSAGE_CHILDREN)
         played = subprocess.run(
             [*bench, str(workload), "--kits", str(kits), "--json"], capture_output=True, text=True
