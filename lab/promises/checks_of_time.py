@@ -65,6 +65,14 @@ def newest_in_order(h: "History") -> Verdicts:
 
 def counted(h: "History") -> Verdicts:
     """R10"""
+
+    def was_voided(e: Event) -> bool:
+        """An update may be counted, and its round abandoned before its call has the receipt."""
+        return e["code"] == "round_closed" and any(
+            o["round"] == e["round"] and o["start"] < e["end"] and e["start"] < o["end"]
+            for o in h.done("abandon")
+        )
+
     calls = defaultdict(list)
     for e in h.submits:
         calls[e["round"]].append(e)
@@ -75,7 +83,7 @@ def counted(h: "History") -> Verdicts:
         perhaps = {
             e["bank"]
             for e in calls[number]
-            if e["code"] in {"ok", "duplicate", *PERHAPS} and e["start"] < status["end"]
+            if (e["code"] in {"ok", "duplicate", *PERHAPS} or was_voided(e)) and e["start"] < status["end"]
         }
         yield (
             len(surely) <= status["receipts"] <= len(perhaps),
