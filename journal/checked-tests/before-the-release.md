@@ -39,6 +39,7 @@ A model that wrote none of the product read these changes, which came after ed4e
 | The only sound snapshot | **It checks less**: only the newest snapshot. That is bug 589, which the report lists under §S5 |
 | A `Bank` and a fork | **It checks less**, since §B13 was given up for the resident client. It now also wants everything released |
 | A busy model and memory | As strict. Its old precondition could not be reached |
+| The status's count of receipts (§R10) | **Slightly laxer**, and rightly. A call that ends as `round_closed` may have been counted, but only if its round was abandoned during that call. The lower bound is the same |
 | Drains with `--yes`, four voters, the relay of cuts, and SIGTERM only after the first line of the log | No check has changed |
 
 ## A test that failed by chance
