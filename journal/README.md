@@ -249,6 +249,7 @@ Entries are not updated when later work changes a figure or [a word](places.md#o
 | **The end** | |
 | [promise-checks](promise-checks.md) | each check of the promises on real processes: its commit, its counts, and the result for each promise |
 | [final-check](final-check.md) | the last runs of the testers' scripts, the promises and the seeds, and what did not run or pass |
+| [earlier-final-check](earlier-final-check.md) | the same for commits 3f7b5c18 to 14c53524 |
 | [testers-scripts-before-the-release](testers-scripts-before-the-release.md) | every script of the earlier testers once more, the loss that one found, and which had to change |
 | [attack-on-the-cluster-fixes](attack-on-the-cluster-fixes.md) | what a tester tried against four voters, expulsions, safe disks, permits and damaged indexes |
 | [targets](targets.md) | every target, met or missed, and what is known to be weak |

@@ -15,7 +15,7 @@ Each bank that waits for the result holds a connection. So the nodes together st
 
 ## Sound files were called damaged
 
-In [the final check](../final-check.md#on-the-final-code), on a busy machine, nodes reported a sound file as damaged 110 times, each for "too many open files". `Load` took every error but a missing file for damage.
+In [the final check](../earlier-final-check.md#on-the-final-code), on a busy machine, nodes reported a sound file as damaged 110 times, each for "too many open files". `Load` took every error but a missing file for damage.
 
 A read now has four outcomes (`durable.OutcomeOf`): present, absent, damaged and unknown. Only bytes that were read and fail their check are damaged. An unknown outcome has two kinds:
 

@@ -4,7 +4,7 @@ Status: the two deletions are fixed. The two waits are open.
 
 The independent checker of the promises found them, among 90,000 seeds. None has been shown on real processes, and none lost an update.
 
-In two, a node gave up a sound copy of a result just after a fault had struck another copy. In the other two, a round waited longer than the simulation allows. [The final check](../final-check.md#the-simulation) has each seed, its commit, and what is known of its cause.
+In two, a node gave up a sound copy of a result just after a fault had struck another copy. In the other two, a round waited longer than the simulation allows. [The final check](../earlier-final-check.md#the-simulation) has each seed, its commit, and what is known of its cause.
 
 ## The deletions
 
