@@ -1,6 +1,6 @@
 # Bug 592: After a restore that most nodes could not unpack, the advice is to override
 
-Status: open.
+Status: fixed.
 
 The check of the promises found it at ab74ca6c, in run 981105. It is outside the fault model, since four disks of five were empty and an operator accepted a loss. The backup is never harmed.
 
@@ -14,4 +14,10 @@ The script's first round was also lower than the restore's, which the authority 
 **The remedy** is to make room, and give the same `sealedsum restore` again. We tried that once, with a limit on the size of files that began when each node had its word.
 The first `restore` failed as `unavailable`, and quoted the same advice. The second succeeded, the backup's last round was right, and a new round published. We did not try a second restore after the override.
 
-**The test** is the case `nodes-that-could-not-unpack-a-backup-do-not-advise-an-override` in `lab/promises`, which fails until this is fixed. CI has none.
+**The cause.** The voters took a restore that most of them lacked for a ledger that had lost its disks.
+
+**The fix.** If the newest log is a restore's first, and too many voters lack it, the nodes and the status say to finish the restore, and `sealedsum recover` refuses with the same words.
+Such a log has nothing that the backup lacks, so an override could only do worse. `sealedsumd override` on a node's own machine still works, for an operator who has lost the backup too.
+While a voter is silent, the advice is still to start it or to override, since it may have a ledger that has run.
+
+**The tests** are `TestARestoreThatMostVotersLackIsToBeFinished`, and on real processes the case `nodes-that-could-not-unpack-a-backup-do-not-advise-an-override` in `lab/promises`.

@@ -597,4 +597,4 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [589](589-an-older-snapshot-stays-at-two-copies.md) | An older snapshot of a model of differences does not get back to three copies | open |
 | [590](590-a-bank-dials-a-lost-node-as-the-round-closes.md) | A bank that dials a lost node just as the last queue ends can be left out | open |
 | [591](591-repeated-numbers-as-their-sum-publishes.md) | Numbers that are repeated just as their sum publishes can go to other banks | fixed |
-| [592](592-a-restore-that-most-nodes-cannot-unpack.md) | After a restore that most nodes could not unpack, the advice is to override | open |
+| [592](592-a-restore-that-most-nodes-cannot-unpack.md) | After a restore that most nodes could not unpack, the advice is to override | fixed |

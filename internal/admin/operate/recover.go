@@ -86,6 +86,8 @@ func (o *Outage) compareLogs(ctx context.Context, heard Survey) (err error) {
 	case outlook.Newest == "":
 		o.Obstacle = "no node that answers has a ledger: start the others or, if all their disks are lost, " +
 			"run 'sealedsum restore'"
+	case outlook.UnfinishedRestore != "":
+		o.Obstacle = outlook.UnfinishedRestore
 	case len(outlook.Silent) == 0 && !outlook.NeedsFirstRound && !outlook.RestsOnDisks:
 		o.Obstacle = "every node that the ledger needs answers you, so it should go on by itself: if it has not " +
 			"within a minute, mend the network between the nodes, or what they say is wrong"

@@ -89,6 +89,8 @@ type RecoveryOutlook struct {
 	RestsOnDisks    bool `json:"rests_on_disks"`
 	// RestsOnPresence says that no first round is needed after all, if the nodes that are left have missed nothing.
 	RestsOnPresence bool `json:"rests_on_presence,omitempty"`
+	// UnfinishedRestore, unless it is empty, says how to finish a restore. No override is then called for.
+	UnfinishedRestore string `json:"unfinished_restore,omitempty"`
 }
 
 // Recovery is the operator's word, as in 'sealedsumd override'.

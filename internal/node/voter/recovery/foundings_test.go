@@ -40,3 +40,25 @@ func TestFoundersTakeTheOriginOfAMemberThatRuns(t *testing.T) {
 		}
 	}
 }
+
+// Bug 592. Only a has unpacked the backup. Once the restored ledger has run, empty disks are lost disks again.
+func TestARestoreThatMostVotersLackIsToBeFinished(t *testing.T) {
+	restored := Position{Term: FirstTerm(100) + Genesis.Term, Index: Genesis.Index}
+	for last, isUnfinished := range map[Position]bool{restored: true, {restored.Term + 1, 9}: false, Genesis: false} {
+		reports := []Report{{Name: "a", Log: &Summary{Last: last, Term: last.Term, Members: membersNamed("abcde")}}}
+		for _, name := range []string{"b", "c", "d", "e"} {
+			reports = append(reports, Report{Name: name, Log: &Summary{}})
+		}
+		for range reports {
+			reports = append(reports[1:], reports[0])
+			advice := compare(reports[0], reports[1:]).obstacle
+			if strings.Contains(advice, "sealedsum restore") != isUnfinished ||
+				strings.Contains(advice, "--first-round") == isUnfinished {
+				t.Errorf("with a log that ends at %v, %s says %q", last, reports[0].Name, advice)
+			}
+			if outlook := Foresee(reports); (outlook.UnfinishedRestore == advice) != isUnfinished {
+				t.Errorf("with a log that ends at %v, the operator is told %+v", last, outlook)
+			}
+		}
+	}
+}

@@ -12,6 +12,8 @@ type Outlook struct {
 	NeedsFirstRound, RestsOnDisks bool
 	// RestsOnPresence says that no first round is needed after all, if the nodes that are left have missed nothing.
 	RestsOnPresence bool
+	// UnfinishedRestore, unless it is empty, says how to finish a restore. No override is then called for.
+	UnfinishedRestore string
 }
 
 // Foresee compares the nodes' reports as the first of them will, once all have been told to override.
@@ -30,6 +32,9 @@ func Foresee(reports []Report) Outlook {
 	if c.newest.Log.Last.Index == 0 {
 		return Outlook{}
 	}
+	if c.isRestoreUnfinished {
+		return Outlook{Newest: c.newest.Name, NeedsFirstRound: true, UnfinishedRestore: c.obstacle}
+	}
 	silent := c.silent
 	for _, p := range c.listed { // as in riskOfTwo
 		if c.lostMajority && !slices.ContainsFunc(told, func(r Report) bool { return r.Name == p.Name }) {
@@ -37,5 +42,8 @@ func Foresee(reports []Report) Outlook {
 		}
 	}
 	slices.Sort(silent)
-	return Outlook{slices.Compact(silent), c.newest.Name, c.inDoubt, c.restsOnDisks && c.obstacle != "", c.restsOnPresence}
+	return Outlook{
+		Silent: slices.Compact(silent), Newest: c.newest.Name, NeedsFirstRound: c.inDoubt,
+		RestsOnDisks: c.restsOnDisks && c.obstacle != "", RestsOnPresence: c.restsOnPresence,
+	}
 }
