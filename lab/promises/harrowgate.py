@@ -257,29 +257,37 @@ def a_burst_at_starved_nodes_gets_receipts_or_refusals(f):
     for bank in CAPS:
         write_tensor(f.folder / f"update-{bank}", update(1, bank, SIZE))
 
-    def rush(number, starts):
-        """Return how many receipts came by the deadline, and how often a node said `overloaded`."""
+    def open_round(number):
+        """Return when it is due."""
         f.settle()
-        before = count_overloaded(f)
         f.must("round", "open", "--kit", f.operator, "--round", number)
-        due = now() + deadline
+        return now() + deadline
 
-        def submit(bank):
-            time.sleep(starts[bank])
-            args = "--kit", f.kit(bank), "--round", number, "--weight", CAPS[bank], "--retry-for", "10m"
-            return f.call("submit", "submit", "--no-base", *args, f.folder / f"update-{bank}", kill_after=900)
+    def submit(bank, number, delay=0):
+        time.sleep(delay)
+        args = "--kit", f.kit(bank), "--round", number, "--weight", CAPS[bank], "--retry-for", "10m"
+        return f.call("submit", "submit", "--no-base", *args, f.folder / f"update-{bank}", kill_after=900)
 
-        with ThreadPoolExecutor(len(starts)) as pool:
-            with starved(f):
-                answers = pool.map(submit, starts)
-                time.sleep(max(0, due - now()))
-            in_time = sum(answer["code"] == "ok" and answer["end"] < due for answer in answers)
-        refused = count_overloaded(f) - before
-        print(f"  {len(starts)} banks: {in_time} receipts in time, and `overloaded` {refused:.0f} times")
-        return in_time, refused
+    def in_time(answers, due):
+        return sum(answer["code"] == "ok" and answer["end"] < due for answer in answers)
 
+    # Two banks upload at any time. A fixed rate would overload the nodes on one machine, and not on another.
     f.order("settings", "settings", "--deadline", f"{deadline}s")
-    in_time, _ = rush(1, {bank: i / 2 for i, bank in enumerate(RANKED[:30])})
-    expect(in_time >= 20, "the case is wrong: the nodes are too slow even for banks that come in turn")
-    in_time, refused = rush(2, dict.fromkeys(CAPS, 1))
-    expect(in_time or refused >= 20, "no bank got a receipt in time, and hardly any was told of the overload")
+    due = open_round(1)
+    with starved(f), ThreadPoolExecutor(2) as pool:
+        answers = list(pool.map(submit, RANKED[:20], [1] * 20))
+    receipts, took = in_time(answers, due), now() - due + deadline
+    print(f"  20 banks in turn: {receipts} receipts in time, and the last after {took:.0f} s")
+    expect(all(a["code"] == "ok" for a in answers), f"banks in turn get {[a['code'] for a in answers]}")
+    expect(receipts, "the case is wrong: the nodes are too slow even for banks that come in turn")
+    expect(f.wait(lambda status: status["latest_published"] == 1), "the first round does not publish")
+
+    before, due = count_overloaded(f), open_round(2)
+    with ThreadPoolExecutor(len(CAPS)) as pool:
+        with starved(f):
+            answers = pool.map(lambda bank: submit(bank, 2, 1), CAPS)
+            time.sleep(max(0, due - now()))
+        receipts = in_time(answers, due)
+    refused = count_overloaded(f) - before
+    print(f"  {len(CAPS)} banks: {receipts} receipts in time, and `overloaded` {refused:.0f} times")
+    expect(receipts or refused >= 20, "no bank got a receipt in time, and few were told of the overload")
