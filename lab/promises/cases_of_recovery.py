@@ -3,6 +3,7 @@
 import json
 import os
 import re
+import resource
 import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -156,17 +157,52 @@ def a_cluster_on_one_core_restarts_under_300_waiting_banks(f: Federation) -> Non
 
 @case("A19 V3", nodes=5)
 def nodes_that_could_not_unpack_a_backup_do_not_advise_an_override(f: Federation) -> None:
-    """Bug 592. Only one node has the backup, as if the others' disks had been full."""
-    f.play()
+    """Bug 592. Four disks become full just as their nodes have the operator's word."""
+    manifests = [f.play(), f.play()]
     f.backup()
     f.kill(*f.nodes)
     for node in f.nodes:
         shutil.rmtree(f.data(node))
-    f.must("dev", "restore", "--dir", f.kits, "--first-round", 100, f.folder / "backup", *f.nodes)
-    for node in f.nodes[1:]:
-        shutil.rmtree(f.data(node))
     f.start(*f.nodes)
+    backup, plan, confirmation = (f.folder / name for name in ("backup", "plan", "confirmation"))
+    answer = f.order("restore", "restore", backup, "--out", plan, again=["bad_request"])
+    expect(answer["code"] == "ok", f"there is no plan: {answer.get('message')}")
+    f.must("key", "confirm", "--authority", f.authority, "--plan", plan, "--out", confirmation)
+
+    def restore(patience: str) -> Any:
+        args = "--confirmation", confirmation, "--kit", f.operator, "--retry-for", patience
+        return f.call("restore", "restore", backup, *args)
+
+    def limit_files(node: str, size: int) -> None:
+        resource.prlimit(f.processes[node].pid, resource.RLIMIT_FSIZE, (size, resource.RLIM_INFINITY))
+
+    def fill_disk(node: str) -> None:
+        give_up = now() + 60
+        while not (f.data(node) / "incoming" / "restore").exists() and now() < give_up:
+            time.sleep(0.001)
+        limit_files(node, 0)
+
+    def advises_a_restore(text: str) -> bool:
+        return "sealedsum restore" in text and not re.search("--first-round|sealedsum recover", text)
+
+    with ThreadPoolExecutor() as pool:
+        filled = pool.map(fill_disk, f.nodes[1:])
+        answer = restore("15s")
+        list(filled)
+    expect(answer["code"] != "ok", "the case is wrong: the disks were full too late")
+    f.start(*f.nodes)
+    for node in f.nodes:
+        limit_files(node, resource.RLIM_INFINITY)
     give_up = now() + 60
-    while not re.search(r"lost their logs|restore", advice := f.readiness(f.nodes[0])[1]) and now() < give_up:
+    while not all(advises_a_restore(f.readiness(node)[1]) for node in f.nodes):
+        expect(now() < give_up, f"the nodes say: {[f.readiness(node)[1] for node in f.nodes]}")
         time.sleep(0.2)
-    expect("restore" in advice and "--first-round" not in advice, f"the restored node says: {advice}")
+    expect(advises_a_restore(step := f.status()["next_step"]), f"the status says: {step}")
+    for flags in ("--missed-nothing",), f.permitted(10**9):
+        answer = f.call("recover", "recover", *flags, "--kit", f.operator)
+        expect(answer["code"] != "ok" and advises_a_restore(answer["message"]), f"recover says: {answer}")
+    answer = restore("60s")
+    expect(answer["code"] == "ok", f"the same restore fails again: {answer.get('message')}")
+    for manifest in manifests:
+        expect(f.right(BANKS[-1], manifest["round"])["hash"] == manifest["hash"], "a round has changed")
+    f.right(BANKS[0], f.play()["round"])

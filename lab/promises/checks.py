@@ -575,10 +575,13 @@ def unattended(h):
         differ = is_named and len(bases) > 1 and any(h.lost(base, e["start"]) for base in bases)
         yield differ, f"key holders refused round {e['round']}, whose banks trained from {sorted(bases)}"
     for episode, end in itertools.pairwise([*h.by_op["episode"], {"start": float("inf")}]):
-        faults, calls, for_the_lost = (
+        faults, calls, for_the_lost, restores = (
             [e for e in h.by_op[op] if episode["start"] < e["start"] < end["start"]]
-            for op in ("fault", "operator", "operator-gone")
+            for op in ("fault", "operator", "operator-gone", "restore-again")
         )
+        if restores and h.model == FIRST:
+            kinds = {f["kind"] for f in faults}
+            yield len(restores) == 1 and {"restore", "full"} <= kinds, f"after {kinds}: {said(restores[-1])}"
         if len(for_the_lost) > 2 and h.model == FIRST:  # the runbook has the command given twice at most
             yield False, f"{len(for_the_lost)} overrides were needed: {said(for_the_lost[-1])}"
         if calls and h.model == FIRST:

@@ -328,6 +328,9 @@ class Nemesis:
         while self.load.status["start"] < began and now() < began + PATIENCE_S:
             cluster.start(*cluster.everyone())
             advice = {node: cluster.readiness(node)[1] for node in cluster.nodes}
+            if all("the same 'sealedsum restore' again" in text for text in advice.values()):
+                cluster.note("restore-again", message=advice[cluster.nodes[0]])
+                self.restore_again()
             # A node that has not heard from another advises an override only if that one is lost for good.
             asking = [n for n, text in advice.items() if "--first-round" in text and "no answer" not in text]
             since = since if asking else now()
@@ -1399,6 +1402,20 @@ class Nemesis:
             cluster.hand_out_addresses()
             cluster.start(*cluster.nodes)
         return self.repeat_orders
+
+    def restore_again(self):
+        """The nodes say that too few of them could unpack the backup."""
+        cluster, backup = self.cluster, self.folder / "backup"
+        if self.options.from_kit:
+            cluster.order("kit-restore", "restore", backup, "--confirmation", self.folder / "confirmation")
+            return
+        with cluster.hands_off:
+            cluster.kill(*cluster.nodes)
+            for node in cluster.nodes:
+                shutil.rmtree(cluster.data(node))
+            args = "--dir", cluster.kits, "--first-round", self.first, backup, *cluster.nodes
+            cluster.must("dev", "restore", *args)
+            cluster.start(*cluster.nodes)
 
     def restore_from_kit(self, backup, last):
         """The three commands of docs/administration.md. Rounds resume before the script repeats any order."""

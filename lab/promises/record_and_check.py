@@ -79,6 +79,7 @@ def summarise(events, violations, applied):
         "advice",
         "operator",
         "operator-gone",
+        "restore-again",
         "evidence",
         "different-histories",
     )
