@@ -17,7 +17,8 @@ The first `restore` failed as `unavailable`, and quoted the same advice. The sec
 **The cause.** The voters took a restore that most of them lacked for a ledger that had lost its disks.
 
 **The fix.** If the newest log is a restore's first, and too many voters lack it, the nodes and the status say to finish the restore, and `sealedsum recover` refuses with the same words.
-Such a log has nothing that the backup lacks, so an override could only do worse. `sealedsumd override` on a node's own machine still works, for an operator who has lost the backup too.
+Such a log has nothing that the backup lacks, so an override could only do worse.
+**`sealedsumd override` on a node's own machine is still accepted, and still does the harm.** A tester gave it at all five nodes, with a first round above the restore's. The four again went on without the restored log, and its node exited.
 While a voter is silent, the advice is still to start it or to override, since it may have a ledger that has run.
 
 **The tests** are `TestARestoreThatMostVotersLackIsToBeFinished`, and on real processes the case `nodes-that-could-not-unpack-a-backup-do-not-advise-an-override` in `lab/promises`.
