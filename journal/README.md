@@ -208,6 +208,7 @@ Entries are not updated when later work changes a figure or [a word](places.md#o
 | [roles](roles.md) | asking the model what is trained; constants, half precision, frozen models and ranks |
 | [large-race](large-race.md) | a billion parameters against FLARE's unencrypted FedAvg, and each interface's time and memory |
 | [small-races](small-races.md) | Flower and FLARE at 5 million parameters, against 51b61273 and cb4751b6 |
+| [release-timings](release-timings.md) | every run behind the figures on one machine of release 0.1.0 |
 | [differences-in-training](differences-in-training.md) | GPT-2, T5 and the fraud example against float64, 1,000 rounds without drift, and when whole weights are better |
 | [large-models-in-pytorch](large-models-in-pytorch.md) | a base on disk, FSDP2, the Trainer, metrics in an update, and differences against float64 |
 | [common-base](common-base.md) | the base of a model of differences, and its snapshots |
