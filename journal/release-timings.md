@@ -23,3 +23,70 @@ These are commit ed4ec82b. Each of three turns ran `benchmarks/flare/compare.py 
 | with fresh values | 0.96, 0.99, 1.13 (1.31) | 3.03, 3.12, 3.12 | 6.60, 6.60, 6.64 |
 
 Both leads have grown, but half of Flower's time is still missed. The nodes' memory in `standard` rose from 2.2 GB to 3.5, because [they now borrow what the machine can spare](cost-of-memory.md).
+
+### A billion parameters
+
+`benchmarks/flare/large.py --parameters 1e9` ran in the order of the rows, as in [the first race](large-race.md). No error was above 5.5e-4.
+
+| system | each round, s | servers' peak memory, GB |
+| --- | --- | --- |
+| `flare-quick` | 20.6, 17.6, 16.6 | 21.4 |
+| SealedSum, differences | 40.0, 42.1, 50.8 | 14.3 |
+| `flare-lean` | 18.6, 20.5, 22.1 | 15.2 |
+| SealedSum, differences | 23.4, 49.9, 48.6 | 14.2 |
+| the same on commit 8ee7544f, with nodes that see 4 GB | 57.6, 44.3 | 2.6 |
+
+**The race is still lost on time, and the earlier 35.5 s flattered us.** That was a first round, which gets the disk's short burst. Later rounds take 42 to 51 s, and the one disk is the likely limit, as that entry works out.
+
+**The nodes' memory has gone from 1.5 GB to 14 GB,** since each now keeps pieces and sums in what the machine can spare. In the last row, a private mount namespace showed the benchmark a `/proc/meminfo` of 4 GB, so the nodes borrowed nothing.
+That row had ten cores, beside other benchmarks, so only its memory counts. The aim of a quarter of FLARE's memory therefore holds for nodes of 4 GB, and not for nodes that have 128.
+
+## Trees
+
+These are from `benchmarks/trees/speed.py` and `flare.py`. All the banks of a run had the same model.
+
+| job | commit | seconds | before |
+| --- | --- | --- | --- |
+| 100 trees at ten banks | ed4ec82b | 16.5, 16.3, 16.9 | 17.0 |
+| the same on six cores, three runs side by side | 8ee7544f | 35.6, 35.9, 35.7 | 26.0, on four cores |
+| FLARE's unencrypted XGBoost, in the same way | | 112.4, 112.8, 111.6 | 104.1 |
+| 20 trees with ten key holders | 8ee7544f | 19.3 | 16.1 |
+| 500 trees at 30 banks in three sites, with both faults | 8ee7544f | 245.9 | 238 |
+
+On six cores the trainer took 0.32 of FLARE's time, and the aim is half. Their areas were 0.244 and 0.234. We did not trace why six cores were slower than the earlier four.
+The sitting on 8ee7544f was not clean. Its host withheld 72, 85 and 234 core-seconds in our three rows. FLARE ran beside two benchmarks of a billion parameters, on cores of its own.
+One of those was stopped at its time limit and left three nodes running, which may have slowed the second and fourth rows, and the features below.
+
+## Each feature
+
+These are single runs on 8ee7544f, on the disk, at sizes that had not been used before. The bank had two cores. [The earlier entry](features-timed.md) has the method.
+
+| seconds to submit; to fetch | parameters | Go | the command | Python |
+| --- | --: | --- | --- | --- |
+| whole weights | 70,000 | 0.05; 0.02 | 0.07; 0.04 | 0.19; 0.03 |
+| differences | 70,000 | 0.09; 0.02 | 0.10; 0.06 | 0.16; 0.03 |
+| four key holders | 70,000 | 0.10; 0.02 | 0.12; 0.05 | 0.17; 0.03 |
+| whole weights | 41 million | 1.08; 0.43 | 1.02; 0.64 | 0.93; 0.75 |
+| differences | 41 million | 1.82; 0.67 | 1.99; 0.96 | 1.90; 1.01 |
+| four key holders | 41 million | 1.01; 0.46 | 1.08; 0.77 | 1.32; 0.67 |
+
+| seconds | small | large |
+| --- | --- | --- |
+| moments; histogram; quantiles; scores, of 1,100 and of 900,000 rows of 37 | 0.31; 0.11; 0.59; 0.10 | 1.24; 0.82; 1.43; 0.15 |
+| a backup of three rounds of those two models; the same again | 0.14; 0.08 | 3.26; 2.80 |
+| its restore; the nodes' start after it | 0.08; 1.87 | 5.93; 5.91 |
+
+No interface is more than 0.35 s behind Go in a call. The widest gaps are the two that the earlier entry explains, and nothing was changed.
+
+At a billion parameters the command peaked at 285 MB to submit, and 212 MB to fetch. The run through PyTorch was the one that met its time limit, and Go's was not run, so [the older figures](large-race.md#each-interface) are all that we have for those.
+
+| on ed4ec82b | runs |
+| --- | --- |
+| core-seconds for 100 million differences, by `benchmarks/kinds.py`: the first `submit` | 4.16, 4.40, 4.09 |
+| later ones | 2.40, 2.32, 2.72, 2.75, 2.19, 2.16 |
+| the first `fetch` | 2.10, 2.40, 2.15 |
+| later ones | 2.28, 2.18, 2.29, 2.25, 2.14, 2.13 |
+| seconds for a round of 30 banks in Go, by `benchmarks/python_banks/run.py` | 0.171, 0.158, 0.160 |
+| in Python, alternating with those | 0.161, 0.146, 0.161 |
+
+Differences cost what they did, so they still miss the aim of 2.0 core-seconds, for [the same reasons](common-base.md#closer-to-the-roofline).
