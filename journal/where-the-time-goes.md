@@ -475,3 +475,140 @@ The figures above are of five commits, one run each, and Harrowgate's predates t
 3. If the rule for putting off a close or the last checkpoint changes, is any of 10,000 banks still left out, and what does a billion parameters wait for?
 
 The clusters are the smallest that the targets name, with as many generators as hold the ciphertexts.
+
+[benchmarks/results](../benchmarks/results) has the last report of each workload. Every sum was checked, and was right.
+
+### Harrowgate, on two sets of machines
+
+Each run had four rounds, with the busiest node killed for 60 s in the second and the fourth. Nobody was left out.
+
+| commit | plain TCP, core-s a GB | added wait by round, s | receipt wait by round, s | the last receipt with a kill |
+| --- | --: | --: | --: | --: |
+| ed4ec82b | 2.5 to 3.5 | 3.3, 3.7, 3.1, 4.0 | 18, 31, 12, 26 | 149.4 s in the second round |
+| ab74ca6c | 1.9 to 2.8 | 2.7, 3.2, 3.3, 3.0 | 9, 17, 8, 10 | 132.6 s |
+
+The second set was a fifth quicker, which is the difference between no slack and some. The two commits differ only in mends. This is the second round of ab74ca6c, in which node-6 was killed.
+Its bytes need 53 s of the 10.5 cores that the hosts left.
+
+| seconds from the opening until | half | 90% | the last | long tail |
+| --- | --: | --: | --: | --: |
+| banks had the key | 55.7 | 109.1 | 120.2 | 11.1 |
+| banks had sent their last byte | 69.3 | 122.5 | 129.9 | 7.4 |
+| banks had a receipt | 74.8 | 124.9 | 132.6 | 7.7 |
+| banks had the manifest | 150.4 | 150.5 | 150.7 | 0.3 |
+| banks had the result | 153.3 | 153.4 | 153.6 | 0.2 |
+| nodes had taken 95% of their bytes | 121.9 | 123.4 | 123.4 | 0.0 |
+| nodes had written 95% of theirs | 122.9 | 124.4 | 124.4 | 0.0 |
+| nodes had served 95% of the result | 153.4 | 153.4 | 153.4 | 0.0 |
+
+| a bank's wait in seconds | typical | slowest 1% |
+| --- | --: | --: |
+| receipt | 8.5 | 16.5 |
+| added | 3.0 | 3.2 |
+
+| until 125 s | computing | its system calls | carrying packets | on disk | taken by the host | idle | banks queued for | GB in; out; written; read, in the round |
+| --- | --: | --: | --: | --: | --: | --: | --: | --: |
+| node-1 | 16% | 8% | 33% | 3% | 16% | 24% | processor 29% | 25.3; 5.4; 26.9; 3.6 |
+| node-2 | 17% | 9% | 39% | 3% | 10% | 22% | processor 8% | 27.3; 6.3; 29.2; 4.3 |
+| node-3 | 19% | 9% | 39% | 3% | 11% | 19% | processor 25% | 25.0; 4.5; 26.5; 3.2 |
+| node-4 | 18% | 9% | 38% | 3% | 12% | 21% | processor 20% | 25.8; 5.2; 27.5; 3.6 |
+| node-5 | 12% | 7% | 19% | 2% | 35% | 25% | link 2%, processor 23% | 13.3; 3.0; 14.2; 2.0 |
+| node-6 | 7% | 4% | 20% | 1% | 3% | 65% | processor 10% | 12.7; 1.9; 13.3; 0.9 |
+
+290 banks were in, and 0 left out. For each byte uploaded, the banks sent 1.85, 0.38 went between nodes, 2.37 were written and 0.30 read. The nodes spent 6.5 core-seconds on a GB.
+
+**The machines were busy while banks came, and then waited for the deadline.** The added wait is the download. The last banks to have a receipt were the stragglers, whose links need 125 s.
+
+Then all 300 banks began at once. The rate is their 60 GB over the time to the close. The runs of a pair followed each other on the same machines.
+
+| machines | c092c165, MB/s | today, MB/s | ratio | nodes' core-s a GB: then; today | the banks sent, today |
+| --- | --: | --: | --: | --: | --: |
+| the first set, with ed4ec82b | 303 | 466 | 1.54 | 12.3; 7.8 | 1.77 |
+| the second, with ab74ca6c | 388 | 599 | 1.54 | 9.2; 5.5 | 1.83 |
+| the same again | 345 | 619 | 1.80 | 10.0; 5.3 | 1.84 |
+
+**That misses the aim of twice.** On the second set the hosts took 16 and 17% of the machines' time from c092c165, and 12 and 11% from today's code, which flatters the ratio by about a twentieth.
+The bytes need 54 s there, and took 97 and 100 s. The bottleneck is the same as before: every byte must enter two machines, and the tunnel costs more than the node does.
+
+### Three sites pass on twelve nodes, and on nine (commit ed4ec82b)
+
+The nine were nine of the same twelve machines. Ten generators played the banks, where there had been eight. Nobody was left out.
+
+| the leader's site | added wait on twelve; nine | target | receipt wait on twelve; nine | the banks sent, on twelve; nine |
+| --- | --: | --: | --: | --: |
+| works | 2.2; 3.2 | 5 | 6; 10 | 1.15; 1.71 |
+| is silent from the peak | 4.3; 4.2 | 8 | 14; 29 | 1.43; 1.69 |
+| from the close | 6.6; 6.8 | 8 | 8; 13 | 1.49; 1.69 |
+| in the download | 4.0; 5.5 | 8 | 16; 12 | 1.65; 1.76 |
+
+So the earlier 6.2 s was probably its slow generator's. Even these generators were up to 81% busy during the downloads. A site that goes silent at the close costs about 2.5 s before the round publishes, and the rest is the download from fewer nodes.
+
+### A billion parameters (commit 8ee7544f)
+
+| round | closed, s | added wait | target | the upload beyond its link; the wait after it | nodes' bytes in; written; read | nodes' core-s a GB |
+| --- | --: | --: | --: | --: | --: | --: |
+| no fault | 140.9 | 11.9 | 15 | 6.3; 9.5 | 2.42; 2.78; 1.63 | 13.4 |
+| the busiest node killed | 154.5 | **25.7** | 15 | 8.3; 15.4 | 2.61; 2.97; 2.11 | 14.6 |
+
+The ideal close is at 131 s, and nobody was left out. No change since the run that added 57 s was made for this workload, apart from the wider floor of the door's window. The rest of the gain is the machines': no generator was starved this time.
+The nodes that worked were idle for 34 to 48% of the time, apart from one slow one, and banks seldom queued at a door. **So the cluster waits, and is not full:** for the sums that are a bank's third copy, which come later when a dead node's shards must be added up again.
+There is no table of the banks' phases, since we fetched the records before four of the generators had written theirs.
+
+### 10,000 banks
+
+| commit | plain TCP, core-s a GB | round | closed, s | left out | added wait | target | nodes' core-s a GB |
+| --- | --: | --- | --: | --: | --: | --: | --: |
+| ed4ec82b | 2.1 to 3.3 | a first one, which loses the leader's site | 261 | **3** | **162** | 35 | 12.1 |
+| 3d318072 | 2.8 to 4.2 | the first | 197 | 0 | **78** | 35 | 12.1 |
+| | | the second | 220 | 0 | **88** | 20 | 12.0 |
+| | | the third, which loses the leader's site | 308 | **823** | **194** | 35 | 16.6 |
+| | the same machines | a first one, which loses it | 272 | 0 | **173** | 35 | |
+
+The three banks of the first row had [waited at the lost nodes](a-crowd-that-waits.md#banks-that-waited-at-a-lost-site), which 3d318072 mends. This is its second round, whose bytes need 85 s.
+
+| seconds from the opening until | half | 90% | the last | long tail |
+| --- | --: | --: | --: | --: |
+| banks had the key | 87.4 | 159.0 | 216.5 | 57.5 |
+| banks had sent their last byte | 102.0 | 177.0 | 218.2 | 41.2 |
+| banks had a receipt | 110.7 | 186.3 | 220.6 | 34.3 |
+| banks had the manifest | 223.9 | 225.4 | 238.6 | 13.2 |
+| banks had the result | 235.1 | 237.1 | 238.9 | 1.9 |
+| nodes had taken 95% of their bytes | 188.3 | 207.3 | 207.8 | 0.5 |
+| nodes had written 95% of theirs | 191.3 | 207.8 | 208.8 | 1.0 |
+| nodes had served 95% of the result | 236.3 | 237.3 | 237.3 | 0.0 |
+
+| a bank's wait in seconds | typical | slowest 1% |
+| --- | --: | --: |
+| receipt | 34.5 | 103.3 |
+| added | 85.0 | 87.9 |
+
+| until 186 s | computing | its system calls | carrying packets | on disk | taken by the host | idle | banks queued for | GB in; out; written; read, in the round |
+| --- | --: | --: | --: | --: | --: | --: | --: | --: |
+| node-1 | 23% | 9% | 41% | 2% | 12% | 12% | processor 83% | 20.1; 9.8; 21.4; 1.9 |
+| node-2 | 21% | 8% | 39% | 3% | 10% | 20% | processor 38% | 21.4; 9.7; 22.6; 1.6 |
+| node-3 | 22% | 9% | 44% | 2% | 13% | 10% | memory 5%, processor 93% | 30.4; 15.9; 30.6; 2.9 |
+| node-4 | 21% | 9% | 36% | 2% | 14% | 17% | processor 68% | 19.2; 11.3; 19.9; 1.8 |
+| node-5 | 21% | 9% | 39% | 2% | 14% | 15% | processor 75% | 22.6; 10.3; 23.1; 1.5 |
+| node-6 | 20% | 8% | 40% | 2% | 11% | 18% | processor 91% | 25.5; 12.1; 26.7; 1.6 |
+| node-7 | 21% | 8% | 42% | 2% | 12% | 15% | memory 3%, processor 84% | 24.5; 13.1; 25.4; 2.7 |
+| node-8 | 20% | 8% | 44% | 2% | 12% | 14% | processor 92% | 24.4; 10.5; 25.8; 1.6 |
+| node-9 | 21% | 8% | 41% | 2% | 12% | 17% | processor 92% | 25.5; 8.9; 26.4; 0.8 |
+| node-10 | 19% | 8% | 40% | 2% | 11% | 20% | processor 88% | 23.3; 9.9; 24.4; 1.7 |
+| node-11 | 21% | 8% | 42% | 2% | 12% | 16% | processor 91% | 26.0; 11.8; 26.8; 2.1 |
+| node-12 | 21% | 8% | 42% | 3% | 12% | 15% | processor 72% | 26.3; 10.8; 27.7; 1.6 |
+| node-13 | 20% | 9% | 44% | 2% | 14% | 10% | memory 3%, processor 92% | 26.2; 16.1; 26.5; 3.0 |
+| node-14 | 21% | 9% | 44% | 2% | 12% | 12% | processor 96% | 18.2; 10.5; 18.1; 1.8 |
+| node-15 | 20% | 9% | 43% | 2% | 12% | 14% | processor 70% | 27.2; 12.9; 28.0; 1.8 |
+
+10000 banks were in, and 0 left out. For each byte uploaded, the banks sent 1.47, 0.67 went between nodes, 2.21 were written and 0.17 read. The nodes spent 12.0 core-seconds on a GB.
+
+**The machines were full.** Two fifths of their time went on carrying packets, and a fifth on the node's own computing. They took about 45 banks a second, where 74 arrive.
+Without a site, the round needs about two deadlines, and [a close is put off no longer](time-that-is-owed.md). So a little decides whether anybody is left out.
+
+The third round was behind before it lost the site. Two nodes took half the bytes of the others, two more were short of memory for two thirds of the time, and receipts came at two thirds of the second round's rate.
+After the loss there was hardly a receipt for 35 s, against 15 s in the first row. We did not trace either. The last 1% of banks also had the manifest up to a minute late, as in the first row, which is not traced either.
+
+### What is left
+
+- **Every byte must enter two machines,** and on these the tunnel costs more than the node. That holds six nodes to 1.5 to 1.8 times c092c165, and fifteen to 45 banks a second.
+- **With a very large model, a receipt waits for a checkpoint,** and a dead node's shards must be added up again.
