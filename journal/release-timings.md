@@ -5,6 +5,51 @@
 
 Each sitting had a fresh virtual machine with no other work: 32 AMD EPYC cores without AVX-512, 128 GB and one disk. Its host had other tenants. Every benchmark checks its own results.
 
+## Against c092c165
+
+That commit and 3d318072 took turns, three times each. Within a turn the workloads ran one after another. Every run that ended passed all its checks, and left no bank out.
+The host withheld 2,294, 28 and 147 core-seconds in the turns of c092c165, and 323, 7 and 11 in the others. So the first figure of a cell is doubtful, and the ratios are of medians.
+
+The three `node-` workloads went through `benchmarks/node_cost.py`. It now waits 8 s before the first round, since a new cluster [times its processors](shares-by-speed.md#the-first-round) once, and c092c165 does not.
+For the same reason `one-machine` had two rounds, with the kill in the first. `brief-rate` had two, with the kill in the second, and `quick-rounds` had 20, with no fault.
+
+| | c092c165 | 3d318072 | ratio | aim |
+| --- | --- | --- | --: | --: |
+| `node-standard`, core-s/GB | 11.93, 7.89, 8.19 | 4.61, 4.80, 4.84 | **0.59** | 0.5 |
+| GB read for a GB | 1.49, 1.40, 1.28 | 0.17, 0.17, 0.18 | | 0.3 |
+| GB written for a GB | 3.27, 3.26, 3.19 | 2.23, 2.25, 2.28 | | |
+| what the banks sent, in updates | 1.00 | 1.79, 1.78, 1.80 | | |
+| `node-compact`, core-s/GB | 12.71, 7.51, 8.25 | 6.44, 6.07, 6.15 | **0.75** | 0.5 |
+| what the banks sent | 1.00 | 1.85, 1.85, 1.71 | | |
+| `node-banks`, ms for a bank | 17.1, 13.4, 14.4 | 8.1, 7.4, 7.4 | 0.51 | 0.6 |
+| `one-machine`, the healthy round: core-s | 155.7, 98.4, 111.8 | 123.7, 80.1, 90.4 | **0.81** | 0.55 |
+| its added wait, s | 3.67, 0.69, 0.77 | 1.58, 0.65, 0.67 | | |
+| the round with the kill: core-s | 221.6, 122.7, 131.2 | 89.1, 85.7, 88.8 | | |
+| its added wait | 25.65, 17.40, 18.35 | 0.79, 0.78, 0.94 | | 2 |
+| its receipt wait | 28.48, 19.70, 15.41 | 4.35, 2.38, 1.54 | | 5 |
+| `quick-rounds`, the median added wait | 1.13, 0.82, 0.85 | 0.34, 0.28, 0.29 | | 0.4 |
+| its first round | 1.70, 1.25, 1.42 | 0.80, 0.74, 0.74 | | |
+
+The three misses are [those that were known](sending-twice.md#against-c092c165-on-one-machine), where the profiles are. `node-compact` had 0.64 there, on a slower host and with the workloads side by side.
+
+| `brief-rate` | d39f078, once | c092c165 | 3d318072 | aim |
+| --- | --- | --- | --- | --: |
+| added wait, s | 24.69 | 15.04, 8.26 | **4.87, 1.94**B1 | 1.5 |
+| the same with the kill | 14.32 | 14.26, 6.06 | **3.54, 2.47**B2 | 2 |
+| its receipt wait | 21.49 | 15.82, 15.64 | 8.87, 5.15B3 | |
+| the nodes' core-s, without the kill | 277 | 127, 93 | 83, 79B4 | |
+
+The third turn had no time for this workload. d39f078 ran in the turn that the host disturbed most, so it compares only with the first figure of c092c165.
+**Both waits miss, where [earlier runs](slow-is-quiet.md#the-measurements) had met them.** Here each followed other workloads on the same disk, and it writes over 1 GB/s. We suspect the disk, and did not trace it.
+
+FAULTS
+
+## The plan
+
+Every row of the table in `docs/sizing.md` is what `sealedsum plan` prints. It counts 6 core-seconds for an uploaded GB, 1 for a downloaded one and 10 ms for a bank.
+For the three `node-` workloads that makes 6.1 and 7.5 core-seconds a GB, and about 10 ms a bank, against the 4.8, 6.2 and 7.4 above. It counts 2.4 bytes on the disks for each uploaded, which `node-standard` matches.
+The plan does not fit `one-machine`, whose six nodes each had all 32 cores and took about three times its estimate. Its factor of four covers that.
+
 ## Against FLARE and Flower
 
 These are commit ed4ec82b. Each of three turns ran `benchmarks/flare/compare.py --runs 1`, and then `benchmarks/flower/compare.py --runs 1` on 14 cores. The medians in brackets are [those of cb4751b6](small-races.md), from another such machine.
