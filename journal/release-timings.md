@@ -34,15 +34,39 @@ The three misses are [those that were known](sending-twice.md#against-c092c165-o
 
 | `brief-rate` | d39f078, once | c092c165 | 3d318072 | aim |
 | --- | --- | --- | --- | --: |
-| added wait, s | 24.69 | 15.04, 8.26 | **4.87, 1.94**B1 | 1.5 |
-| the same with the kill | 14.32 | 14.26, 6.06 | **3.54, 2.47**B2 | 2 |
-| its receipt wait | 21.49 | 15.82, 15.64 | 8.87, 5.15B3 | |
-| the nodes' core-s, without the kill | 277 | 127, 93 | 83, 79B4 | |
+| added wait, s | 24.69 | 15.04, 8.26 | **4.87, 1.94, 4.43** | 1.5 |
+| the same with the kill | 14.32 | 14.26, 6.06 | **3.54, 2.47, 7.03** | 2 |
+| its receipt wait | 21.49 | 15.82, 15.64 | 8.87, 5.15, 11.32 | |
+| the nodes' core-s, without the kill | 277 | 127, 93 | 83, 79, 110 | |
 
-The third turn had no time for this workload. d39f078 ran in the turn that the host disturbed most, so it compares only with the first figure of c092c165.
-**Both waits miss, where [earlier runs](slow-is-quiet.md#the-measurements) had met them.** Here each followed other workloads on the same disk, and it writes over 1 GB/s. We suspect the disk, and did not trace it.
+The third turn had no time for this workload or the faults below, so the third figures of 3d318072 are from a later sitting, and c092c165 has two. d39f078 ran in the turn that the host disturbed most, so it compares only with the first figure of c092c165.
+**Both waits miss, where [earlier runs](slow-is-quiet.md#the-measurements) had met them.** This workload writes over 1 GB/s, and we suspect the one disk. But the third run had a fresh disk, and its host withheld 51 core-seconds. We did not trace it, and did not run that earlier commit here, so a regression is not ruled out.
 
-FAULTS
+`benchmarks/faults.py` ran these cases of `quick-rounds` on 3d318072 alone, four at a time. A fault strikes at the peak unless its row says otherwise. The figures are added waits in seconds.
+
+| fault | the struck round | the next | aim |
+| --- | --- | --- | --: |
+| a replica is killed | 1.06, 0.55, 0.56 | 0.49, 0.44, 0.42 | 1.5 |
+| the leader is killed | 0.57, 0.48, 0.43 | 0.51, 0.41, 0.40 | 1.5 |
+| the same at the close | 0.54, 0.30, 0.34 | 0.45, 0.50, 0.53 | 1.5 |
+| a replica is paused | **2.51**, **2.49**, **2.51** | 0.83, 0.83, 0.49 | 2 |
+| the same at the close | 0.34, 0.56, 0.60 | 0.65, 0.67, 0.47 | 2 |
+| the leader is paused | **2.40**, **2.42**, **2.36** | 1.08, 0.63, 0.62 | 2 |
+| the same in the download | 0.37, 0.79, 0.72 | 0.59, **2.14**, **2.15** | 2 |
+| a site is silent | 2.38, 2.45, 2.39 | 0.55, 0.47, 0.48 | 3 |
+| the leader's site is | 2.43, 2.36, 2.34 | 0.54, 0.46, 0.48 | 3 |
+| the same from the close | 0.32, 0.93, 0.75 | 0.63, 0.48, 0.47 | 3 |
+| a replica's link is slow | 1.63, 1.47, 1.33 | 0.64, 0.48, 0.97 | 3 |
+| the leader's is | 1.82, 1.85, 1.39 | 0.58, 0.58, 0.60 | 3 |
+| a site's are | 1.61, 1.73, 1.82 | 0.88, 0.79, 1.10 | 3 |
+| the leader's site's are | 2.19, 1.37, 1.85 | 1.92, 0.64, 0.65 | 3 |
+| a replica's disk is slow | 1.69, 1.71, 0.54 | 1.96, 1.89, 1.80 | 3 |
+| a replica is starved | 1.11, 0.99, 1.91 | 1.59, 1.29, 0.53 | 3 |
+
+A pause still waits for [the 2 s of a witness](slow-is-quiet.md#the-2-s-of-a-witness). A round with a kill took 0.78 to **1.39** times a healthy one's processor time, where the aim is 1.2.
+
+**Unequal nodes.** One round of `unequal-nodes.toml` with 32 banks ran beside one with equal nodes, on 16 cores each and with the files in memory. Unequal nodes took 45.1, 45.1 and 36.0 s, and equal ones 44.8, 42.9 and 30.1.
+So the ratios are 0.99, 0.95 and **0.84**. We first tried 60 banks, beside c092c165's round with the kill, which that may have slowed. Our limit of 110 s stopped five of those six runs, and the sixth, with equal nodes, took 93 s.
 
 ## The plan
 
