@@ -287,6 +287,8 @@ class Nemesis:
             self.recover_from_kit(nodes, gone, first)
             return
         self.cluster.kill(*nodes)
+        if first:  # or a node that still runs would have the plan wait for those that were just stopped
+            self.cluster.permitted(first, self.cluster.out_of_touch())
         for node in nodes:
             answer = self.cluster.override(node, gone, first, current=not first)
             if answer["code"] != "ok":
