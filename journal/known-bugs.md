@@ -155,7 +155,7 @@ A row is fixed, with its test, or no bug, with the reason, or open. An open one 
 | K57 | An old disk sets an existing etcd back | Open ([523](bugs/523-an-existing-etcd-goes-back.md)): the nodes stop the rounds. To keep the records on the nodes too was not tried, since that is the built-in ledger. Expected to fail: `TestAReceiptOutlivesAnExistingEtcdThatGoesBack`. It has since become [a limit](limits.md#b-most-voters-forget-together) |
 | K58 | The test of saturation was replaced with no second reader | Fixed: a second reader finds `TestSlackHoldsWhileNodesBecomeSaturated` stricter than it was ([the reading](checked-tests/strength-put-back.md)) |
 | K59 | The simulated operator can hide a stall | Partly fixed: a slow disk excuses nothing in `TestSeeds`. The other excuses are waits that safety needs. Open for an operator that acts at the first advice: no time. It is a gap in the tests, so no test can show it ([the reading](checked-tests/strength-put-back.md)) |
-| K60 | The check of the promises has not passed in full | Open. [The final check](final-check.md) says what failed, and what did not run |
+| K60 | The check of the promises covers under half of them | Open. [The final check](final-check.md) says what did not run |
 | K61 | Six tests assert their bugs | Fixed. 146 and 160 are fixed themselves (`TestWithAScreenUnsavedSharesDoNotUseUpABanksUploads`, `test_a_newcomer_can_be_handed_the_base_of_fedadam`), and the rows of 139, 220 and 225 name their tests. That of 185 demands a refusal which the guarantees promise ([the reading](checked-tests/strength-put-back.md)) |
 | K62 | The workload `harrowgate` has no limits | Open: no time. The workload may now leave out no bank, but has not been run with that limit, and the case of overload is still too small to test the limit on memory. It is a gap in the tests, so no test can show it ([the reading](checked-tests/strength-put-back.md)) |
 | K63 | Five planted bugs get only aimed seeds | Partly fixed: `TestPlantedRareBugsAreCaught` replays in another process. Open for ordinary seeds, which were tried once and reached four of the five, and which CI does not play. It is a gap in the tests, so no test can show it ([the reading](checked-tests/strength-put-back.md)) |

@@ -3107,3 +3107,406 @@ The case of bug 592 was written afterwards, and is not counted here. "Broken" al
 | §N161 | not checked |
 | §N162 | not checked |
 | §N163 | not checked |
+
+## The whole check, at 61a55fd5
+
+This has the release's code. **No check found the product at fault.** Both violations are of run 736102, whose script stopped two nodes and then asked for a recovery's plan.
+With that mended, the same seed had 29 rounds, 6 faults, two overrides that the cluster asked for, and no violation. [The final check](final-check.md) has the method.
+
+`sealedsum version 0.1.0+61a55fd5 (protocol 18, kit 5, data 5, backup 5)`
+
+| seed | cluster | rounds | receipts | faults | calls | violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| 736101 | `--nodes 5 --edges 0.6` | 47 | 213 | 10 | 3,850 | 0 |
+| 736102 | `--nodes 3 --edges 0.6` | 3 | 22 | 2 | 732 | 2 |
+| 736103 | `--nodes 7 --groups 2 --disasters 0.3` | 41 | 182 | 17 | 3,227 | 0 |
+| 736104 | `--nodes 3 --holders 4 --disasters 0.3` | 47 | 207 | 10 | 4,179 | 0 |
+| 736105 | `--nodes 5 --models cards counts --disasters 0.3` | 162 | 746 | 9 | 11,982 | 0 |
+| 736106 | `--nodes 5 --profile standard --lifetime 240 --drills 0.5` | 39 | 180 | 5 | 4,181 | 0 |
+| 736107 | `--nodes 3 --edges 0 --drills 0 --disasters 0.3` | 58 | 244 | 21 | 3,761 | 0 |
+| 736108 | `--nodes 5 --holders 4 --models cards --drills 0.4` | 83 | 377 | 6 | 7,761 | 0 |
+| 736109 | `--nodes 7 --edges 0.6` | 48 | 221 | 3 | 4,213 | 0 |
+| 736110 | `--nodes 3 --only lost-before-drain wrong-clock` | 71 | 316 | 10 | 4,733 | 0 |
+| 736111 | `--nodes 5 --only lost-before-drain wrong-clock standby rolling impatient` | 73 | 332 | 16 | 4,838 | 0 |
+| 736112 | `--nodes 3 --holders 4 --only holder-shifts old-holder bank-state impatient` | 49 | 234 | 36 | 3,825 | 0 |
+| 736113 | `--nodes 3 --models cards --only reshape kill` | 125 | 585 | 18 | 8,096 | 0 |
+| 736114 | `--nodes 4 --only rot-in-turn` | 81 | 396 | 40 | 3,882 | 0 |
+| 736115 | `--nodes 3 --only revoke suspend rotate kill` | 52 | 218 | 23 | 3,542 | 0 |
+| 736116 | `--nodes 5 --only restore revoke rotate kill cut` | 32 | 151 | 12 | 3,662 | 0 |
+| 736117 | `--nodes 5 --only witnessed vouched acquaintances kept-orders abandon rotate kill pause cut` | 90 | 443 | 33 | 4,557 | 0 |
+| 736118 | `--nodes 5 --from-kit --disasters 1 --only override restore revoke rotate suspend kill` | 59 | 297 | 16 | 4,550 | 0 |
+| 736119 | `--nodes 5 --only storm-and-disk` | 80 | 378 | 78 | 4,656 | 0 |
+| 736120 | `--nodes 3 --holders 4 --only storm-and-disk` | 43 | 194 | 138 | 4,250 | 0 |
+| 736121 | `--nodes 7 --groups 2 --only storm storm-and-disk` | 86 | 370 | 90 | 5,051 | 0 |
+| 736122 | `--nodes 3 --models cards --only storm storm-and-disk` | 89 | 387 | 55 | 8,368 | 0 |
+| 736123 | `--nodes 5 --holders 4 --only storm storm-and-disk` | 57 | 250 | 92 | 4,506 | 0 |
+| 736124 | `--nodes 3 --only storm-and-disk killed-catching-up` | 66 | 308 | 52 | 3,881 | 0 |
+| 736125 | `--nodes 5 --only storm-and-disk` | 52 | 228 | 101 | 4,438 | 0 |
+| 736126 | `--nodes 3 --holders 4 --only storm-and-disk` | 52 | 246 | 142 | 4,668 | 0 |
+| 736127 | `--nodes 7 --groups 2 --only storm storm-and-disk` | 80 | 378 | 78 | 4,584 | 0 |
+| 736128 | `--nodes 3 --models cards --only storm storm-and-disk` | 114 | 499 | 49 | 8,718 | 0 |
+| 736129 | `--nodes 5 --holders 4 --only storm storm-and-disk` | 63 | 281 | 121 | 4,899 | 0 |
+| 736130 | `--nodes 3 --only storm-and-disk killed-catching-up` | 43 | 217 | 64 | 3,902 | 0 |
+| all | | 1,985 | 9,100 | 1,347 | 147,492 | 2 |
+
+120 of 120 cases passed. Overrides that a cluster asked for: 1, and 2 for a node that was lost for good.
+
+| promise | result |
+| --- | --- |
+| §S1 | **broken** by open bug 13; otherwise held in part: only the campaign sees an fsync (answers: 18,587, cases: 1) |
+| §S2 | held in part: only the campaign cuts the power (occasions: 89, cases: 5) |
+| §S3 | held in part: given up on fewer than five nodes (occasions: 2, cases: 10) |
+| §S4 | **broken** by open bug 1, 7, 13, 14, 15, 16, 198, 310, 523, 553; otherwise held (answers: 21,771, cases: 3) |
+| §S5 | **broken** by open bug 589; otherwise held (occasions: 128, cases: 5) |
+| §S6 | held (cases: 1) |
+| §S7 | held in part: only the campaign fails an fsync (occasions: 7, cases: 1) |
+| §S8 | held (cases: 1) |
+| §S9 | held (cases: 1) |
+| §S10 | held (cases: 1) |
+| §S11 | held (cases: 3) |
+| §S12 | held in part: only that a site's disks can be lost at a receipt (cases: 1) |
+| §S13 | not checked |
+| §S14 | held (cases: 1) |
+| §S15 | **broken** by open bug 553; otherwise held (cases: 6) |
+| §S16 | not checked |
+| §S17 | not checked |
+| §S18 | not checked |
+| §S19 | held (cases: 2) |
+| §C1 | **broken** by open bug 7, 13, 14, 192; otherwise held (answers: 34,459, cases: 17) |
+| §C2 | held (answers: 101,350, cases: 1) |
+| §C3 | held (answers: 94,194) |
+| §C4 | held (answers: 17,857, cases: 3) |
+| §C5 | **broken** by open bug 1, 7, 183, 192, 553; otherwise held (answers: 34,440, cases: 5) |
+| §C6 | held (answers: 15,872, cases: 21) |
+| §C7 | held (occasions: 408) |
+| §C8 | held (occasions: 5,020, cases: 1) |
+| §C9 | held (answers: 384, cases: 4) |
+| §C10 | held (cases: 1) |
+| §R1 | **broken** by open bug 1, 7, 192, 225; otherwise held (answers: 34,440, cases: 8) |
+| §R2 | held (answers: 15,872, cases: 1) |
+| §R3 | **broken** by open bug 1, 7, 192, 523; otherwise held (answers: 49,416, cases: 5) |
+| §R4 | held (answers: 11,230, cases: 1) |
+| §R5 | **broken** by open bug 15, 526; otherwise held (answers: 2,238, cases: 2) |
+| §R6 | **broken** by open bug 220; otherwise **a check of it failed**: `known_answers` in run 736102 |
+| §R7 | held (answers: 15,942, cases: 1) |
+| §R8 | held (cases: 1) |
+| §R9 | held (answers: 4,624) |
+| §R10 | held (answers: 4,372) |
+| §R11 | held (cases: 1) |
+| §Q1 | held (answers: 1,985, cases: 1) |
+| §Q2 | **broken** by open bug 277, 590; otherwise held (answers: 1,640, occasions: 9, cases: 5) |
+| §Q3 | **broken** by open bug 14; otherwise held (answers: 5,794, cases: 1) |
+| §Q4 | held (answers: 4,359) |
+| §Q5 | held (occasions: 3,392, cases: 4) |
+| §Q6 | held (answers: 944, cases: 2) |
+| §Q7 | **broken** by open bug 225, 437; otherwise held (answers: 2,646, cases: 1) |
+| §Q8 | held (answers: 10,389, cases: 1) |
+| §Q9 | held (answers: 450) |
+| §Q10 | **broken** by open bug 200, 511; otherwise held (cases: 7) |
+| §Q11 | **broken** by open bug 200; otherwise not checked |
+| §Q12 | held (cases: 1) |
+| §Q13 | **broken** by open bug 115; otherwise held in part: freezes of up to 13 s (cases: 3) |
+| §Q14 | not checked |
+| §F1 | **broken** by open bug 192; otherwise **a check of it failed**: `recovers` in run 736102 |
+| §F2 | **broken** by open bug 1, 7, 20, 192, 198; otherwise held (occasions: 92, cases: 9) |
+| §F3 | **broken** by open bug 117, 176, 272, 464, 555; otherwise **a check of it failed**: `recovers` in run 736102 |
+| §F4 | held (occasions: 2, cases: 4) |
+| §F5 | **broken** by open bug 192, 198; otherwise held (occasions: 2, cases: 4) |
+| §F6 | **given up** for §F2 |
+| §F7 | **broken** by open bug 464; otherwise held (occasions: 395) |
+| §F8 | held (occasions: 49, cases: 5) |
+| §F9 | **broken** by open bug 587; otherwise held in part: only the campaign fails or hangs a disk (occasions: 7, cases: 1) |
+| §F10 | held in part: only the campaign slows a link (occasions: 364, cases: 1) |
+| §F11 | **broken** by open bug 213; otherwise held in part: given up for a node that runs through a lossy override (answers: 10, cases: 2) |
+| §F12 | **a check of it failed**: `known_answers` in run 736102 |
+| §F13 | **broken** by open bug 195; otherwise held (occasions: 10, cases: 1) |
+| §F14 | **broken** by open bug 183, 592; otherwise held (occasions: 15, cases: 1) |
+| §F15 | held in part: the ledger's size is not followed (cases: 4) |
+| §F16 | held in part: only the limit of a minute (cases: 1) |
+| §F17 | **broken** by open bug 487; otherwise held in part: one member, and only kills and lost disks (cases: 2) |
+| §F18 | held (occasions: 8, cases: 1) |
+| §F19 | held in part: no node runs twice (occasions: 89, cases: 1) |
+| §F20 | **broken** by open bug 193; otherwise not checked |
+| §F21 | not checked |
+| §F22 | held in part: the site's processes are paused (cases: 1) |
+| §F23 | not checked |
+| §F24 | not checked |
+| §F25 | **broken** by open bug 522, 553, 581; otherwise held (occasions: 5) |
+| §F26 | not checked |
+| §F27 | not checked |
+| §F28 | not checked |
+| §A1 | held (occasions: 11, cases: 5) |
+| §A2 | **broken** by open bug 210; otherwise held (occasions: 16, cases: 4) |
+| §A3 | held (occasions: 24, cases: 4) |
+| §A4 | **broken** by open bug 234; otherwise held (occasions: 17) |
+| §A5 | **broken** by open bug 1, 465; otherwise held (answers: 104, cases: 5) |
+| §A6 | held (occasions: 15, cases: 1) |
+| §A7 | held (answers: 13) |
+| §A8 | held (occasions: 19, cases: 1) |
+| §A9 | **broken** by open bug 99, 225, 235; otherwise held (occasions: 5, cases: 6) |
+| §A10 | **broken** by open bug 22, 45, 220, 234, 293; otherwise **a check of it failed**: `known_answers` in run 736102 |
+| §A11 | held (answers: 9,921, cases: 1) |
+| §A12 | **broken** by open bug 160, 185, 545; otherwise held in part: a round is given up after an expulsion (occasions: 125, cases: 1) |
+| §A13 | held (occasions: 2, cases: 1) |
+| §A14 | held (cases: 2) |
+| §A15 | held (cases: 1) |
+| §A16 | held (occasions: 1, cases: 1) |
+| §A17 | held in part: only a confirmation of another first round (cases: 1) |
+| §A18 | not checked |
+| §A19 | held (cases: 1) |
+| §A20 | not checked |
+| §U1 | held in part: five of the orders (cases: 1) |
+| §U2 | held in part: no proposal expires (cases: 1) |
+| §U3 | held (cases: 1) |
+| §U4 | held (cases: 1) |
+| §U5 | held in part: not with differences (cases: 1) |
+| §U6 | held (cases: 1) |
+| §U7 | held (cases: 1) |
+| §U8 | not checked |
+| §U9 | not checked |
+| §T1 | held (cases: 1) |
+| §T2 | held (cases: 1) |
+| §T3 | not checked |
+| §T4 | not checked |
+| §K1 | held in part: only letters (cases: 1) |
+| §K2 | **broken** by open bug 195; otherwise **a check of it failed**: `known_answers` in run 736102 |
+| §K3 | held (cases: 1) |
+| §K4 | **broken** by open bug 22, 45, 114, 545; otherwise held in part: a round is given up after an expulsion (occasions: 52, cases: 3) |
+| §K5 | held (answers: 450) |
+| §K6 | **broken** by open bug 218; otherwise held (cases: 2) |
+| §K7 | held in part: only another bound (cases: 4) |
+| §K8 | held (cases: 1) |
+| §K9 | **broken** by open bug 101, 521, 522, 581; otherwise held in part: no expired certificate (cases: 1) |
+| §K10 | held (cases: 1) |
+| §K11 | not checked |
+| §K12 | not checked |
+| §M1 | **broken** by open bug 282, 293; otherwise held (occasions: 308, cases: 1) |
+| §M2 | held (occasions: 7, cases: 1) |
+| §M3 | held (cases: 1) |
+| §M4 | **broken** by open bug 184; otherwise held in part: only memory (cases: 1) |
+| §M5 | **broken** by open bug 546; otherwise not checked |
+| §D1 | held (cases: 4) |
+| §D2 | held (cases: 3) |
+| §D3 | held (cases: 3) |
+| §D4 | held (cases: 4) |
+| §D5 | **broken** by open bug 289; otherwise held in part: no backup (cases: 6) |
+| §D6 | not checked |
+| §D7 | held in part: only consent to the kind (cases: 1) |
+| §D8 | held in part: no buffers (cases: 1) |
+| §D9 | not checked |
+| §D10 | held in part: pages are zeroed, and no power is cut (cases: 1) |
+| §D11 | held (cases: 1) |
+| §X1 | held in part: only the key is searched for (occasions: 58) |
+| §X2 | held in part: only a fixed list of lies (cases: 4) |
+| §X3 | **broken** by open bug 55; otherwise held in part: only one operator's orders (cases: 1) |
+| §X4 | held in part: only a fixed list of lies (cases: 1) |
+| §X5 | held in part: no derived values (answers: 15,942, cases: 1) |
+| §X6 | held (answers: 1,985, cases: 3) |
+| §X7 | **broken** by open bug 45, 114, 135; otherwise held in part: only a revoked node, and a deleted order (cases: 4) |
+| §X8 | held (cases: 1) |
+| §X9 | **broken** by open bug 139; otherwise held in part: a flood and nonsense, but no signed lie (cases: 1) |
+| §X10 | held in part: no attack on decrypted output (cases: 1) |
+| §X11 | held in part: requests are seen, but not timed (cases: 1) |
+| §X12 | held in part: only from loopback (cases: 1) |
+| §X13 | held (cases: 1) |
+| §X14 | held (cases: 1) |
+| §X15 | held in part: only a fixed list of lies (cases: 3) |
+| §X16 | **broken** by open bug 13, 14, 135; otherwise not checked |
+| §H1 | **broken** by open bug 20, 47, 55; otherwise held in part: only that one set is unmasked (cases: 2) |
+| §H2 | held (occasions: 50, cases: 1) |
+| §H3 | held in part: what holders learn cannot be seen (cases: 1) |
+| §H4 | **broken** by open bug 176, 526; otherwise held (occasions: 4, cases: 1) |
+| §H5 | **broken** by open bug 20; otherwise held in part: no power is cut (occasions: 2) |
+| §H6 | held in part: one holder of four, whose shares were spoilt (cases: 1) |
+| §H7 | held (cases: 2) |
+| §H8 | held (cases: 1) |
+| §B1 | **a check of it failed**: `known_answers` in run 736102 |
+| §B2 | **broken** by open bug 160; otherwise held (cases: 1) |
+| §B3 | held (occasions: 24) |
+| §B4 | held (cases: 3) |
+| §B5 | **broken** by open bug 99, 185, 303, 390; otherwise held (cases: 4) |
+| §B6 | held (cases: 2) |
+| §B7 | held (cases: 2) |
+| §B8 | held (cases: 2) |
+| §B9 | held in part: not FLARE's server (cases: 2) |
+| §B10 | **broken** by open bug 145; otherwise held (cases: 1) |
+| §B11 | held (cases: 1) |
+| §B12 | held in part: no bank has heard of another bound (cases: 2) |
+| §B13 | **given up** for speed; §B19 is what is left |
+| §B14 | not checked |
+| §B15 | not checked |
+| §B16 | not checked |
+| §B17 | held (cases: 1) |
+| §B18 | not checked |
+| §B19 | held (cases: 1) |
+| §B20 | not checked |
+| §B21 | not checked |
+| §B22 | not checked |
+| §V1 | held in part: no earlier release is run (cases: 1) |
+| §V2 | held (cases: 1) |
+| §V3 | **broken** by open bug 193, 581; otherwise held (answers: 10, cases: 3) |
+| §V4 | held in part: only what these scripts use (occasions: 29,660) |
+| §V5 | not checked |
+| §N1 | not checked |
+| §N2 | held (cases: 2) |
+| §N3 | not checked |
+| §N4 | not checked |
+| §N5 | not checked |
+| §N6 | not checked |
+| §N7 | not checked |
+| §N8 | not checked |
+| §N9 | not checked |
+| §N10 | **broken** by open bug 16; otherwise not checked |
+| §N11 | not checked |
+| §N12 | not checked |
+| §N13 | not checked |
+| §N14 | not checked |
+| §N15 | not checked |
+| §N16 | not checked |
+| §N17 | not checked |
+| §N18 | not checked |
+| §N19 | not checked |
+| §N20 | not checked |
+| §N21 | not checked |
+| §N22 | not checked |
+| §N23 | not checked |
+| §N24 | not checked |
+| §N25 | not checked |
+| §N26 | not checked |
+| §N27 | not checked |
+| §N28 | not checked |
+| §N29 | not checked |
+| §N30 | not checked |
+| §N31 | not checked |
+| §N32 | not checked |
+| §N33 | not checked |
+| §N34 | not checked |
+| §N35 | not checked |
+| §N36 | not checked |
+| §N37 | not checked |
+| §N38 | not checked |
+| §N39 | not checked |
+| §N40 | not checked |
+| §N41 | not checked |
+| §N42 | not checked |
+| §N43 | not checked |
+| §N44 | not checked |
+| §N45 | not checked |
+| §N46 | not checked |
+| §N47 | not checked |
+| §N48 | not checked |
+| §N49 | not checked |
+| §N50 | not checked |
+| §N51 | not checked |
+| §N52 | not checked |
+| §N53 | not checked |
+| §N54 | not checked |
+| §N55 | not checked |
+| §N56 | not checked |
+| §N57 | not checked |
+| §N58 | not checked |
+| §N59 | not checked |
+| §N60 | not checked |
+| §N61 | not checked |
+| §N62 | not checked |
+| §N63 | not checked |
+| §N64 | not checked |
+| §N65 | not checked |
+| §N66 | not checked |
+| §N67 | not checked |
+| §N68 | not checked |
+| §N69 | not checked |
+| §N70 | not checked |
+| §N71 | not checked |
+| §N72 | not checked |
+| §N73 | not checked |
+| §N74 | not checked |
+| §N75 | not checked |
+| §N76 | not checked |
+| §N77 | not checked |
+| §N78 | not checked |
+| §N79 | not checked |
+| §N80 | not checked |
+| §N81 | not checked |
+| §N82 | not checked |
+| §N83 | **broken** by open bug 530; otherwise not checked |
+| §N84 | not checked |
+| §N85 | not checked |
+| §N86 | not checked |
+| §N87 | not checked |
+| §N88 | not checked |
+| §N89 | not checked |
+| §N90 | not checked |
+| §N91 | not checked |
+| §N92 | not checked |
+| §N93 | not checked |
+| §N94 | not checked |
+| §N95 | not checked |
+| §N96 | not checked |
+| §N97 | not checked |
+| §N98 | not checked |
+| §N99 | not checked |
+| §N100 | not checked |
+| §N101 | not checked |
+| §N102 | not checked |
+| §N103 | not checked |
+| §N104 | not checked |
+| §N105 | not checked |
+| §N106 | not checked |
+| §N107 | not checked |
+| §N108 | not checked |
+| §N109 | not checked |
+| §N110 | not checked |
+| §N111 | not checked |
+| §N112 | not checked |
+| §N113 | not checked |
+| §N114 | not checked |
+| §N115 | not checked |
+| §N116 | not checked |
+| §N117 | not checked |
+| §N118 | not checked |
+| §N119 | not checked |
+| §N120 | not checked |
+| §N121 | not checked |
+| §N122 | not checked |
+| §N123 | not checked |
+| §N124 | not checked |
+| §N125 | not checked |
+| §N126 | not checked |
+| §N127 | not checked |
+| §N128 | not checked |
+| §N129 | not checked |
+| §N130 | not checked |
+| §N131 | not checked |
+| §N132 | not checked |
+| §N133 | not checked |
+| §N134 | not checked |
+| §N135 | not checked |
+| §N136 | not checked |
+| §N137 | not checked |
+| §N138 | not checked |
+| §N139 | not checked |
+| §N140 | not checked |
+| §N141 | not checked |
+| §N142 | not checked |
+| §N143 | not checked |
+| §N144 | not checked |
+| §N145 | not checked |
+| §N146 | not checked |
+| §N147 | not checked |
+| §N148 | not checked |
+| §N149 | not checked |
+| §N150 | not checked |
+| §N151 | not checked |
+| §N152 | not checked |
+| §N153 | not checked |
+| §N154 | not checked |
+| §N155 | not checked |
+| §N156 | not checked |
+| §N157 | not checked |
+| §N158 | not checked |
+| §N159 | not checked |
+| §N160 | not checked |
+| §N161 | not checked |
+| §N162 | not checked |
+| §N163 | not checked |

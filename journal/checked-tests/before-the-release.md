@@ -41,6 +41,7 @@ A model that wrote none of the product read these changes, which came after ed4e
 | A busy model and memory | As strict. Its old precondition could not be reached |
 | The status's count of receipts (§R10) | **Slightly laxer**, and rightly. A call that ends as `round_closed` may have been counted, but only if its round was abandoned during that call. The lower bound is the same |
 | Drains with `--yes`, four voters, the relay of cuts, and SIGTERM only after the first line of the log | No check has changed |
+| The first round of the burst at starved nodes | **Laxer on the rate**: one receipt by the deadline, where it was 20. Stricter in that all 20 banks must get theirs, and the round must publish. The burst and its check are unchanged. A third model read this one |
 
 ## A test that failed by chance
 
