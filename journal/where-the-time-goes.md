@@ -606,7 +606,7 @@ The three banks of the first row had [waited at the lost nodes](a-crowd-that-wai
 Without a site, the round needs about two deadlines, and [a close is put off no longer](time-that-is-owed.md). So a little decides whether anybody is left out.
 
 The third round was behind before it lost the site. Two nodes took half the bytes of the others, two more were short of memory for two thirds of the time, and receipts came at two thirds of the second round's rate.
-After the loss there was hardly a receipt for 35 s, against 15 s in the first row. We did not trace either. The last 1% of banks also had the manifest up to a minute late, as in the first row, which is not traced either.
+After the loss there was hardly a receipt for 35 s, against 15 s in the first row. We did not trace either. The last banks also had the manifest up to a minute late, as in the first row, which is not traced either.
 
 ### What is left
 
