@@ -49,6 +49,11 @@ All these figures come from a machine that eight other jobs were using, with a l
 - **Prebuilding** takes 40 s or more of compiling out of each test that has its own calendar, and three builds out of the simulation's. Each simulation test still links its binary, for 6 s.
 - **uv** installed the frameworks in 63 s of processor time, and in 198 s on the clock with an empty cache. pip took 242 s on the same machine when it was far less busy. They chose the same versions. A second checkout links to uv's cache, and writes almost nothing.
 
+## Before the release
+
+The whole of CI passed on c4827ed2 and on ed4ec82b, in 27.7 minutes each. It passed on a00fc01c with the release's name in 28.5 minutes, with 5,224 tests and 41,500 core-seconds, which alone take 32 cores 21.6 minutes.
+So the aim of 20 minutes is missed, and the bottleneck is the processor time of the tests under the race detector.
+
 ## Failures by chance
 
 - **A liars' seed did not always replay.** `TestLiarsSeedsReplay` failed in the first trial, as it had once before ([a million seeds](a-million-seeds.md)). Go reports a timer's function to the bubble as a goroutine that starts and dies.

@@ -42,6 +42,9 @@ The three misses are [those that were known](sending-twice.md#against-c092c165-o
 The third turn had no time for this workload or the faults below, so the third figures of 3d318072 are from a later sitting, and c092c165 has two. d39f078 ran in the turn that the host disturbed most, so it compares only with the first figure of c092c165.
 **Both waits miss, where [earlier runs](slow-is-quiet.md#the-measurements) had met them.** This workload writes over 1 GB/s, and we suspect the one disk. But the third run had a fresh disk, and its host withheld 51 core-seconds. We did not trace it, and did not run that earlier commit here, so a regression is not ruled out.
 
+To see whether the last fixes had caused that, ed4ec82b and 2a70aeaf then played only this workload, in turn, on a fresh machine. Each run had one round and no fault.
+The added waits were 1.04, 0.62 and 0.95 s before those fixes, and 0.67, 0.74 and 1.14 s with them. So they had not.
+
 `benchmarks/faults.py` ran these cases of `quick-rounds` on 3d318072 alone, four at a time. A fault strikes at the peak unless its row says otherwise. The figures are added waits in seconds.
 
 | fault | the struck round | the next | aim |

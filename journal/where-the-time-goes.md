@@ -563,6 +563,7 @@ There is no table of the banks' phases, since we fetched the records before four
 | | | the second | 220 | 0 | **88** | 20 | 12.0 |
 | | | the third, which loses the leader's site | 308 | **823** | **194** | 35 | 16.6 |
 | | the same machines | a first one, which loses it | 272 | 0 | **173** | 35 | |
+| without 6e53ea0a | the same machines | the same again | 279 | 0 | **174** | 35 | |
 
 The three banks of the first row had [waited at the lost nodes](a-crowd-that-waits.md#banks-that-waited-at-a-lost-site), which 3d318072 mends. This is its second round, whose bytes need 85 s.
 
@@ -607,6 +608,7 @@ Without a site, the round needs about two deadlines, and [a close is put off no 
 
 The third round was behind before it lost the site. Two nodes took half the bytes of the others, two more were short of memory for two thirds of the time, and receipts came at two thirds of the second round's rate.
 After the loss there was hardly a receipt for 35 s, against 15 s in the first row. We did not trace either. The last banks also had the manifest up to a minute late, as in the first row, which is not traced either.
+We suspected [the new choice of a group's helper](groups-behind.md), commit 6e53ea0a, and played the last two rows for that. It did no harm there, and one pair is too few to show its gain.
 
 ### What is left
 

@@ -51,3 +51,8 @@ In its last rounds the small model has room only once a checkpoint has replaced 
 A refusal now counts only if it comes again after that checkpoint, or if the checkpoint never comes. With a patience of 2 s, all of 8 runs met such refusals and passed. The twin with a dead node is unchanged.
 
 This change is the checker's own. Another model read it, and found it sound and slightly laxer.
+
+## The checker's last two changes
+
+A developer who had not written them read what commits a649612e and 4163da15 change in the faults' script. The second only has the script make a recovery's plan before it gives the override, and changes no check.
+The first has it repeat a restore when the nodes advise that. No run has reached that step.
