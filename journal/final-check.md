@@ -97,8 +97,8 @@ At ab74ca6c, 105 of the 181 ran again, and all were right. Nearly all those of t
 
 ## The simulation
 
-[30,000 new seeds](seeds-before-the-release.md) showed no loss and no wrong answer. 20,000 ran at ed4ec82b, in a range that has no room for two kinds of liars' seeds, and 10,000 of every kind at 8ee7544f.
-They found two stalls and a panic in a handler, which are fixed, and three mistakes of the oracles. One stall is open, as [bug 587](bugs/587-four-seeds-of-the-final-check.md#the-waits).
+[40,000 new seeds](seeds-before-the-release.md) showed no loss and no wrong answer. 20,000 ran at ed4ec82b, in a range that has no room for two kinds of liars' seeds, 10,000 of every kind at 8ee7544f, and 10,000 on the release's code.
+They found two stalls and a panic in a handler, which are fixed, and four false alarms of the oracles, of which one still fails. One stall is open, as [bug 587](bugs/587-four-seeds-of-the-final-check.md#the-waits).
 
 ## What did not run
 

@@ -2,6 +2,13 @@
 
 [The ranges on the rebuilt main path](main-path-as-a-whole.md#20000-seeds-on-one-commit) come between the two parts of this page. The newest is first.
 
+## 10,000 seeds from 72000001
+
+`make seeds SEEDS=10000 FIRST_SEED=72000001` ran on commit 90a98c6d, which has the release's code. One seed failed, and it showed no loss and no wrong answer.
+
+In 72000087 a bank lies, and the oracle found "a round is stopped". A status 0.2 s after the first start said that two of four nodes were silent. One had joined 0.4 ms before, and the other joined 1 ms after.
+That is the case of seed 100000120 below, which the oracle's excuse does not wholly cover. We left the oracle as it is, so the seed still fails.
+
 ## 10,000 seeds from 71000001
 
 `make seeds SEEDS=10000 FIRST_SEED=71000001` ran on commit 8ee7544f, which has the fixes below. Two seeds failed, both with a lying node, and neither showed a loss or a wrong answer.
