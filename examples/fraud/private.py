@@ -1,6 +1,7 @@
 """Shows what differential privacy costs: the banks train one model at each of several budgets."""
 
 import argparse
+import math
 import warnings
 from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
@@ -34,12 +35,14 @@ def make_model(features: int, seed: int) -> nn.Module:
 def at_a_bank(kit: Any, book: Book, model: nn.Module, epsilon: float, rounds: int) -> sealedsum.Scores:
     bank = sealedsum.Bank(kit)
     rows = TensorDataset(torch.from_numpy(book.train.features), torch.from_numpy(book.train.fraud))
-    loader = DataLoader(rows, batch_size=min(BATCH, len(rows) // 4), shuffle=True)
+    size = int(float(f"{len(rows):.2g}"))  # This stands for the figure that a real bank has made public.
+    batch = min(BATCH, size // 4)
+    loader, rate = DataLoader(rows, batch_size=batch, shuffle=True), 1 / math.ceil(size / batch)
     optimizer = torch.optim.Adam(model.parameters(), lr=0.02)
     if epsilon < np.inf:
-        budget = Budget.create(bank, epsilon=epsilon, delta=DELTA)
+        budget = Budget.create(bank, epsilon=epsilon, delta=DELTA, rows=size)
         noise = get_noise_multiplier(
-            target_epsilon=epsilon, target_delta=DELTA, sample_rate=1 / len(loader), steps=rounds * STEPS
+            target_epsilon=epsilon, target_delta=DELTA, sample_rate=rate, steps=rounds * STEPS
         )
         _, optimizer, loader = PrivacyEngine().make_private(
             module=model, optimizer=optimizer, data_loader=loader, noise_multiplier=noise, max_grad_norm=2
@@ -55,7 +58,7 @@ def at_a_bank(kit: Any, book: Book, model: nn.Module, epsilon: float, rounds: in
             optimizer.zero_grad()
             nn.functional.binary_cross_entropy_with_logits(model(x), y).backward()
             optimizer.step()
-        return len(rows)
+        return size
 
     SharedBase(bank, model, shared="*").run(train, until_round=rounds)
     with torch.no_grad():

@@ -55,6 +55,10 @@ class Gradients:
         name = "accumulate" if self._is_ghost else "clip_and_accumulate"
         setattr(optimizer, name, partial(self._add_part, getattr(optimizer, name)))
 
+    def expect(self, rows: float) -> None:
+        """Learns of a new expected size of a batch, by which a loss may be divided in every step."""
+        self._reduction.constants.add(float(rows))
+
     def noting(self, loader: DPDataLoader, *, draws_all_rows: bool) -> Iterator[Any]:
         """Yields the loader's batches without end. Each may be used for one step, once it is handed out.
 

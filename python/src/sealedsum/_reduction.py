@@ -72,14 +72,15 @@ class Check:
     """Compares each step's terms with the declared reduction."""
 
     def __init__(self, is_mean: bool, usual_rows: int | None) -> None:
-        self._is_mean, self._usual_rows, self._seen = is_mean, usual_rows, {float(usual_rows or 0)}
+        self._is_mean, self._usual_rows = is_mean, usual_rows
+        self.constants = {float(usual_rows or 0)}
         self.draws_all_rows = False
         """Then `len(x)` comes in every step too, so a number that fits a whole batch is taken for that."""
 
     def passes(self, terms: set[Term], rows: int) -> bool:
         if rows > 1 and not all(self._may_be_as_declared(term, rows) for term in terms):
             return False
-        self._seen |= {number for term in terms for number, _ in term.numbers}
+        self.constants |= {number for term in terms for number, _ in term.numbers}
         return True
 
     def _may_be_as_declared(self, term: Term, rows: int) -> bool:
@@ -88,7 +89,7 @@ class Check:
         least = most = int(of_rows[-1][1])
         for number, power in term.numbers:
             if abs(number - max(round(number / rows), 1) * rows) < 1e-6 * number:
-                is_sure = number not in self._seen or (self.draws_all_rows and rows == self._usual_rows)
+                is_sure = number not in self.constants or (self.draws_all_rows and rows == self._usual_rows)
                 least += power if is_sure else min(power, 0)
                 most += power if is_sure else max(power, 0)
         return least <= self._is_mean <= most

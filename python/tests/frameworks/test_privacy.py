@@ -31,6 +31,14 @@ def epsilon_of(steps: int) -> float:
     return float(accountant.get_epsilon(DELTA))
 
 
+def new_budget(bank: sealedsum.Bank, epsilon: float) -> Budget:
+    return Budget.create(bank, epsilon=epsilon, delta=DELTA, rows=ROWS)
+
+
+def sized_for(bank: sealedsum.Bank, loader: Any) -> Budget:
+    return Budget.create(bank, epsilon=9, delta=DELTA, rows=len(loader.dataset))
+
+
 @pytest.fixture(scope="module")
 def federation() -> Iterator[sealedsum.LocalCluster]:
     with sealedsum.local_cluster(make_private()[0].state_dict(), banks=1) as cluster:
@@ -46,7 +54,7 @@ def test_the_budget_survives_a_kill_and_a_repeated_round_and_ends_the_training(
     federation: sealedsum.LocalCluster,
 ) -> None:
     bank = federation.banks()[0]
-    budget = Budget.create(bank, epsilon=epsilon_of(5 * STEPS + 1), delta=DELTA)
+    budget = Budget.create(bank, epsilon=epsilon_of(5 * STEPS + 1), delta=DELTA, rows=ROWS)
 
     def run(dies_at_step: int) -> tuple[int, bool]:
         program = [sys.executable, private_bank.__file__, str(bank.kit), str(dies_at_step)]
@@ -76,7 +84,7 @@ def test_a_lost_or_damaged_budget_is_not_a_fresh_one(bank: sealedsum.Bank) -> No
 
 
 def test_steps_with_other_settings_add_up(bank: sealedsum.Bank) -> None:
-    budget, (_, optimizer, loader) = Budget.create(bank, epsilon=9, delta=DELTA), make_private()
+    budget, (_, optimizer, loader) = new_budget(bank, 9), make_private()
     assert len(list(budget.batches(loader, optimizer, steps=25))) == 25
     optimizer.noise_multiplier = 3
     budget.batches(loader, optimizer)
@@ -86,7 +94,7 @@ def test_steps_with_other_settings_add_up(bank: sealedsum.Bank) -> None:
 
 
 def test_no_step_is_taken_with_less_noise_than_was_paid_for(bank: sealedsum.Bank) -> None:
-    budget, (model, optimizer, loader) = Budget.create(bank, epsilon=9, delta=DELTA), make_private()
+    budget, (model, optimizer, loader) = new_budget(bank, 9), make_private()
     batches = budget.batches(loader, optimizer)
     optimizer.noise_multiplier = 2 * NOISE
     step(model, optimizer, *next(batches))
@@ -99,7 +107,7 @@ def test_no_step_is_taken_with_less_noise_than_was_paid_for(bank: sealedsum.Bank
 
 
 def test_no_more_steps_are_taken_than_were_paid_for(bank: sealedsum.Bank) -> None:
-    budget, (model, optimizer, loader) = Budget.create(bank, epsilon=9, delta=DELTA), make_private()
+    budget, (model, optimizer, loader) = new_budget(bank, 9), make_private()
     for x, y in budget.batches(loader, optimizer, steps=2):
         step(model, optimizer, x, y)
     before = model.state_dict()["weight"].clone()
@@ -109,7 +117,7 @@ def test_no_more_steps_are_taken_than_were_paid_for(bank: sealedsum.Bank) -> Non
 
 
 def test_steps_that_were_paid_for_in_two_calls_can_all_be_taken(bank: sealedsum.Bank) -> None:
-    budget, (model, optimizer, loader) = Budget.create(bank, epsilon=9, delta=DELTA), make_private()
+    budget, (model, optimizer, loader) = new_budget(bank, 9), make_private()
     optimizer.noise_multiplier = 2 * NOISE
     budget.batches(loader, optimizer, steps=2)  # These cost less, and must not be taken with less noise.
     optimizer.noise_multiplier = NOISE
@@ -142,7 +150,7 @@ def test_the_guides_recipe() -> None:
 
 def test_the_budget_pays_for_the_rate_that_the_sampler_uses(bank: sealedsum.Bank) -> None:
     """Bug 370."""
-    budget, (_, optimizer, loader) = Budget.create(bank, epsilon=9, delta=DELTA), make_private()
+    budget, (_, optimizer, loader) = new_budget(bank, 9), make_private()
     loader.sample_rate /= 10
     batches = budget.batches(loader, optimizer)
     assert budget.spent == pytest.approx(epsilon_of(STEPS))
@@ -210,7 +218,7 @@ def test_adaptive_clipping_shows_no_more_of_a_row_than_is_paid_for(
     bank: sealedsum.Bank, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     """A row moves the count of unclipped rows by a half, and the two parts of its noise add up to 2."""
-    budget = Budget.create(bank, epsilon=999, delta=DELTA)
+    budget = Budget.create(bank, epsilon=999, delta=DELTA, rows=100)
     monkeypatch.setattr(torch.special, "ndtri", torch.zeros_like)
 
     def count_after(*parts: torch.Tensor) -> float:
@@ -257,7 +265,7 @@ def test_a_default_type_of_16_bits_draws_no_more_rows_than_are_paid_for(bank: se
         noise_multiplier=1,
         max_grad_norm=1,
     )
-    batches = Budget.create(bank, epsilon=9, delta=DELTA).batches(loader, optimizer, steps=1)
+    batches = sized_for(bank, loader).batches(loader, optimizer, steps=1)
     torch.set_default_dtype(torch.bfloat16)
     try:
         (batch,) = next(batches)
@@ -267,7 +275,7 @@ def test_a_default_type_of_16_bits_draws_no_more_rows_than_are_paid_for(bank: se
 
 
 def test_parameters_that_would_round_the_noise_away_are_refused(bank: sealedsum.Bank) -> None:
-    budget, (model, optimizer, loader) = Budget.create(bank, epsilon=9, delta=DELTA), make_private()
+    budget, (model, optimizer, loader) = new_budget(bank, 9), make_private()
     model.to(torch.bfloat16)
     with pytest.raises(sealedsum.BadRequest, match="float32"):
         budget.batches(loader, optimizer)
@@ -276,7 +284,7 @@ def test_parameters_that_would_round_the_noise_away_are_refused(bank: sealedsum.
 
 def test_an_old_copy_of_the_budget_refunds_nothing(bank: sealedsum.Bank) -> None:
     """Bug 145."""
-    budget, (_, optimizer, loader) = Budget.create(bank, epsilon=9, delta=DELTA), make_private()
+    budget, (_, optimizer, loader) = new_budget(bank, 9), make_private()
     old = budget.path.read_bytes()
     for _ in range(2):
         Budget(bank).batches(loader, optimizer)
@@ -288,7 +296,7 @@ def test_a_new_budget_does_not_erase_what_a_lost_one_had_spent(bank: sealedsum.B
     """Bug 145. An account with nothing in it may be left of a `create` that was killed."""
     _, optimizer, loader = make_private()
     Budget.create(bank, epsilon=1, delta=DELTA).path.unlink()
-    (budget := Budget.create(bank, epsilon=9, delta=DELTA)).batches(loader, optimizer)
+    (budget := new_budget(bank, 9)).batches(loader, optimizer)
     budget.path.unlink()
     with pytest.raises(sealedsum.BadRequest, match="copy that file"):
         Budget.create(bank, epsilon=99, delta=DELTA)
@@ -299,7 +307,7 @@ def test_a_new_budget_does_not_erase_what_a_lost_one_had_spent(bank: sealedsum.B
 @pytest.mark.parametrize("persistent", [False, True])
 def test_batches_that_workers_draw_ahead_pay_for_no_step(bank: sealedsum.Bank, persistent: bool) -> None:
     """Bug 145. The batches span three epochs."""
-    budget, (model, optimizer, loader) = Budget.create(bank, epsilon=99, delta=DELTA), make_private()
+    budget, (model, optimizer, loader) = new_budget(bank, 99), make_private()
     vars(loader).update(num_workers=1, prefetch_factor=4, persistent_workers=persistent)
     for x, y in budget.batches(loader, optimizer, steps=2 * len(loader) + 1):
         step(model, optimizer, x, y)
@@ -333,7 +341,7 @@ def test_paid_steps_are_taken_on_no_other_batches(bank: sealedsum.Bank, mode: st
             loss(model(x[part::2]), y[part::2]).backward()
             optimizer.step()
 
-    batches = Budget.create(bank, epsilon=9, delta=DELTA).batches(loader, optimizer, steps=9)
+    batches = sized_for(bank, loader).batches(loader, optimizer, steps=9)
     step_in_parts(*(used := next(batches)))
     before = model.weight.clone()
     with pytest.raises(sealedsum.BadRequest, match="no batch that was paid for"):
@@ -348,7 +356,7 @@ def test_paid_steps_are_taken_on_no_other_batches(bank: sealedsum.Bank, mode: st
 def test_ghost_clipping_clips_each_row_of_a_column_of_losses(bank: sealedsum.Bank) -> None:
     plain = torch.nn.BCEWithLogitsLoss()
     model, optimizer, loss, loader = private_layer(1, grad_sample_mode="ghost", criterion=plain)
-    batches = Budget.create(bank, epsilon=9, delta=DELTA).batches(loader, optimizer)
+    batches = sized_for(bank, loader).batches(loader, optimizer)
     x, _ = next(batches)
     loss(model(x), torch.ones(len(x), 1)).backward()
     optimizer.step()
@@ -362,7 +370,7 @@ def test_ghost_clipping_clips_each_row_of_a_column_of_losses(bank: sealedsum.Ban
 
 def test_a_loss_that_divides_by_the_batchs_class_weights_is_refused(bank: sealedsum.Bank) -> None:
     model, optimizer, loader = private_layer(2)
-    batches = Budget.create(bank, epsilon=9, delta=DELTA).batches(loader, optimizer, steps=3)
+    batches = sized_for(bank, loader).batches(loader, optimizer, steps=3)
 
     def step_with(**options: Any) -> None:
         x, y = next(batches)
@@ -381,7 +389,7 @@ def test_a_loss_that_divides_by_the_batchs_class_weights_is_refused(bank: sealed
 @pytest.mark.parametrize("reduction", ["mean", "sum"])
 def test_autocast_needs_a_sum_of_the_losses(bank: sealedsum.Bank, reduction: str) -> None:
     model, optimizer, loader = private_layer(2, loss_reduction=reduction)
-    x, y = next(Budget.create(bank, epsilon=9, delta=DELTA).batches(loader, optimizer))
+    x, y = next(sized_for(bank, loader).batches(loader, optimizer))
     with torch.autocast("cpu"):
         loss = torch.nn.CrossEntropyLoss(reduction=reduction)(model(x), y)
     loss.backward()
@@ -394,7 +402,7 @@ def test_autocast_needs_a_sum_of_the_losses(bank: sealedsum.Bank, reduction: str
 def test_ghost_clipping_trains_no_layer_that_it_does_not_clip(bank: sealedsum.Bank) -> None:
     model, optimizer, loss, loader = private_layer(2, grad_sample_mode="ghost")
     optimizer.original_optimizer.add_param_group({"params": (late := torch.nn.Linear(4, 4)).parameters()})
-    x, y = next(Budget.create(bank, epsilon=9, delta=DELTA).batches(loader, optimizer))
+    x, y = next(sized_for(bank, loader).batches(loader, optimizer))
     loss(model(late(x)), y).backward()
     with pytest.raises(sealedsum.BadRequest, match="frozen at make_private"):
         optimizer.step()
@@ -402,7 +410,7 @@ def test_ghost_clipping_trains_no_layer_that_it_does_not_clip(bank: sealedsum.Ba
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the rest of bug 145")
 def test_an_old_copy_of_the_whole_state_folder_refunds_nothing(bank: sealedsum.Bank, tmp_path: Path) -> None:
-    budget, (_, optimizer, loader) = Budget.create(bank, epsilon=9, delta=DELTA), make_private()
+    budget, (_, optimizer, loader) = new_budget(bank, 9), make_private()
     old = {file: file.read_bytes() for file in tmp_path.rglob("*") if file.is_file()}
     budget.batches(loader, optimizer)
     for file, content in old.items():
@@ -411,7 +419,7 @@ def test_an_old_copy_of_the_whole_state_folder_refunds_nothing(bank: sealedsum.B
 
 
 def test_several_batches_are_not_accumulated_into_one_step(bank: sealedsum.Bank) -> None:
-    budget, (model, optimizer, loader) = Budget.create(bank, epsilon=9, delta=DELTA), make_private()
+    budget, (model, optimizer, loader) = new_budget(bank, 9), make_private()
     batches = budget.batches(loader, optimizer)
     optimizer.signal_skip_step()
     step(model, optimizer, *next(batches))
@@ -422,7 +430,7 @@ def test_several_batches_are_not_accumulated_into_one_step(bank: sealedsum.Bank)
 @pytest.mark.parametrize("fault", ["whole batch", "outside that layer", "16 bits", ""])
 def test_ghost_clipping_takes_no_gradient_that_it_does_not_bound(bank: sealedsum.Bank, fault: str) -> None:
     model, optimizer, loss, loader = private_layer(2, grad_sample_mode="ghost")
-    x, y = next(Budget.create(bank, epsilon=9, delta=DELTA).batches(loader, optimizer))
+    x, y = next(sized_for(bank, loader).batches(loader, optimizer))
     with torch.autocast("cpu", enabled=fault == "16 bits"):
         out = model(x) + (x @ model.weight.T if fault == "outside that layer" else 0)
         losses = loss(out, y) + (out.square().mean() if fault == "whole batch" else out.square().mean(1))
@@ -435,7 +443,7 @@ def test_ghost_clipping_takes_no_gradient_that_it_does_not_bound(bank: sealedsum
 
 def test_a_compiled_loss_is_refused(bank: sealedsum.Bank) -> None:
     model, optimizer, loader = private_layer(2)
-    x, y = next(Budget.create(bank, epsilon=9, delta=DELTA).batches(loader, optimizer))
+    x, y = next(sized_for(bank, loader).batches(loader, optimizer))
     loss = torch.nn.CrossEntropyLoss()
     torch.compile(loss, backend="aot_eager")(model(x), y).backward()
     with pytest.raises(sealedsum.BadRequest, match="compiled loss"):
@@ -451,7 +459,7 @@ def test_a_loss_that_divides_by_the_rows_weights_is_refused(
     bank: sealedsum.Bank, loss: Any, least: float
 ) -> None:
     model, optimizer, loader = private_layer(1)
-    x, y = next(Budget.create(bank, epsilon=9, delta=DELTA).batches(loader, optimizer))
+    x, y = next(sized_for(bank, loader).batches(loader, optimizer))
     loss(model(x)[:, 0], y.float(), weight=least + 499 * y).backward()
     with pytest.raises(sealedsum.BadRequest, match="class weights"):
         optimizer.step()
@@ -463,7 +471,7 @@ def test_a_loss_that_divides_by_the_rows_weights_is_refused(
 def test_weights_of_tasks_are_not_taken_for_those_of_rows(bank: sealedsum.Bank) -> None:
     (model, optimizer, loader), weights = private_layer(2), torch.tensor([1.0, 3])
     batches, before = (
-        Budget.create(bank, epsilon=9, delta=DELTA).batches(loader, optimizer),
+        sized_for(bank, loader).batches(loader, optimizer),
         model.weight.clone(),
     )
     for (x, _), is_of_each_row in zip(batches, [False, True], strict=True):
@@ -476,7 +484,7 @@ def test_weights_of_tasks_are_not_taken_for_those_of_rows(bank: sealedsum.Bank) 
 
 def test_ghost_clipping_takes_no_backward_pass_but_its_own(bank: sealedsum.Bank) -> None:
     model, optimizer, loss, loader = private_layer(2, grad_sample_mode="ghost")
-    x, y = next(Budget.create(bank, epsilon=9, delta=DELTA).batches(loader, optimizer))
+    x, y = next(sized_for(bank, loader).batches(loader, optimizer))
     loss(model(x), y).backward()
     model(x).square().mean().backward()
     with pytest.raises(sealedsum.BadRequest, match="only the loss that make_private returned"):
@@ -485,10 +493,71 @@ def test_ghost_clipping_takes_no_backward_pass_but_its_own(bank: sealedsum.Bank)
 
 def test_a_compiled_model_does_not_hide_autocast(bank: sealedsum.Bank) -> None:
     model, optimizer, loader = private_layer(2)
-    x, y = next(Budget.create(bank, epsilon=9, delta=DELTA).batches(loader, optimizer))
+    x, y = next(sized_for(bank, loader).batches(loader, optimizer))
     with torch.autocast("cpu"):
         out = torch.compile(torch.nn.Sequential(model), backend="aot_eager")(x)
         loss = torch.nn.CrossEntropyLoss()(out, y)
     loss.backward()
     with pytest.raises(sealedsum.BadRequest, match="autocast"):
         optimizer.step()
+
+
+def sizes_for(budget: Budget, rows: int, *, drop_last: bool = False, **noise: float) -> tuple[float, ...]:
+    """Returns all that decides how much noise an epoch has."""
+    model, engine = torch.nn.Linear(1, 1), PrivacyEngine(accountant="rdp")
+    _, optimizer, loader = (engine.make_private_with_epsilon if noise else engine.make_private)(
+        module=model,
+        optimizer=torch.optim.SGD(model.parameters(), lr=0.1),
+        data_loader=DataLoader(TensorDataset(torch.ones(rows, 1)), batch_size=100, drop_last=drop_last),
+        max_grad_norm=1,
+        **(noise or {"noise_multiplier": 9}),
+    )
+    steps = len(list(budget.batches(loader, optimizer)))
+    return steps, loader.batch_sampler.sample_rate, optimizer.expected_batch_size, optimizer.noise_multiplier
+
+
+@pytest.mark.parametrize(
+    "settings", [{}, {"drop_last": True}, {"target_epsilon": 1, "target_delta": DELTA, "epochs": 3}]
+)
+def test_one_row_changes_neither_the_noise_nor_the_rate_nor_the_steps(
+    bank: sealedsum.Bank, settings: Any
+) -> None:
+    budget = new_budget(bank, 9)
+    (sizes,) = {sizes_for(budget, rows, **settings) for rows in (ROWS - 1, ROWS, ROWS + 1, ROWS + 10)}
+    assert sizes[:3] == (10, 0.1, 100)
+    assert sizes_for(Budget(bank, rows=2 * ROWS), ROWS, **settings)[:3] == (20, 0.05, 100)
+
+
+def test_without_a_figure_the_rows_are_counted_once_with_noise_that_is_paid_for(
+    federation: sealedsum.LocalCluster, tmp_path: Path
+) -> None:
+    banks = [sealedsum.Bank(federation.kits[0], state_dir=tmp_path / str(i)) for i in range(20)]
+    sizes = [sizes_for(Budget.create(bank, epsilon=0.5, delta=DELTA), 3000) for bank in banks]
+    assert len(set(sizes)) > 2 and all(15 < steps < 45 for steps, *_ in sizes)
+    assert sizes_for(Budget(banks[0]), 3001) == sizes[0]
+    (steps, rate, _, noise), accountant = sizes[0], RDPAccountant()
+    accountant.history = [(noise, rate, 2 * steps)]
+    assert 0 < Budget(banks[0]).spent - accountant.get_epsilon(DELTA) < 0.002
+
+
+def test_sizes_that_may_show_the_number_of_rows_are_refused(bank: sealedsum.Bank) -> None:
+    budget, model = new_budget(bank, 9), torch.nn.Linear(1, 1)
+    arguments = {
+        "module": model,
+        "optimizer": torch.optim.SGD(model.parameters(), lr=0.1),
+        "data_loader": DataLoader(TensorDataset(torch.ones(ROWS, 1)), batch_sampler=[[0], [1]]),
+        "noise_multiplier": 9,
+        "max_grad_norm": 1,
+    }
+    _, optimizer, loader = PrivacyEngine().make_private(**arguments)
+    with pytest.raises(sealedsum.BadRequest, match="had no batch_size"):
+        budget.batches(loader, optimizer)
+    loader.batch_sampler.sample_rate = 0.25
+    assert len(list(budget.batches(loader, optimizer))) == 4 and optimizer.expected_batch_size == ROWS / 4
+    model = arguments["module"] = torch.nn.Linear(1, 1)
+    arguments["optimizer"] = torch.optim.SGD(model.parameters(), lr=0.1)
+    _, optimizer, loader = PrivacyEngine.make_private.__wrapped__(PrivacyEngine(), **arguments)
+    with pytest.raises(sealedsum.BadRequest, match="before you call make_private"):
+        budget.batches(loader, optimizer)
+    with pytest.raises(sealedsum.BadRequest, match="whole number"):
+        Budget(bank, rows=0)

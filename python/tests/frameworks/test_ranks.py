@@ -179,7 +179,7 @@ def pays_once(rank: int, kit: Path) -> None:
     from sealedsum.privacy import Budget
 
     if rank == 0:
-        Budget.create(Bank(kit), epsilon=1, delta=1e-5)
+        Budget.create(Bank(kit), epsilon=1, delta=1e-5, rows=1000)
     model, engine = DistributedDataParallel(nn.Linear(4, 1)), PrivacyEngine(accountant="rdp")
     wrapped, optimizer, loader = engine.make_private(
         module=model,

@@ -1,0 +1,112 @@
+"""Keeps a bank's exact number of rows out of its private steps.
+
+Opacus works out the sample rate, the steps of an epoch and the divisor of the noisy sum from that number. So
+one row could change all three, and no noise would cover it. Here they are worked out again from a public
+figure. That takes the batch size, which Opacus does not keep, so this module wraps `make_private` to note it.
+"""
+
+import inspect
+import math
+import secrets
+from functools import wraps
+from typing import Any
+
+from opacus import PrivacyEngine
+from opacus.accountants.utils import get_noise_multiplier
+from opacus.data_loader import DPDataLoader
+
+from sealedsum.errors import BadRequest
+
+SHARE_OF_COUNT = 0.002
+"""How much of a budget a noisy count takes, in the measure in which steps add up."""
+IS_SIZED = "_sealedsum_is_sized"
+
+
+class _RateOfRows(float):
+    """A sample rate that Opacus has worked out. One that the program sets is a plain number."""
+
+    batch_size: int | None
+    drops_last: bool
+
+
+class _NoiseOfRows(float):
+    """A noise multiplier that Opacus has worked out from such a rate."""
+
+    goal: dict[str, Any]
+
+
+def noise_of_count(epsilon: float, delta: float) -> float:
+    """Returns the standard deviation, in rows, at which a count takes its share of a budget."""
+    concentrated = (math.sqrt(epsilon - math.log(delta)) - math.sqrt(-math.log(delta))) ** 2
+    return 1 / math.sqrt(2 * SHARE_OF_COUNT * min(concentrated, 1e6))
+
+
+def noisy_count(rows: int, noise: float) -> int:
+    """Has two digits, so that a round number of rows mostly gets the sizes that Opacus gave it."""
+    return max(int(float(f"{secrets.SystemRandom().gauss(rows, noise):.2g}")), 1)
+
+
+def follow_rows(loader: Any, optimizer: Any) -> bool:
+    """Returns whether `resize` is still needed. Raises `BadRequest` if it cannot be done."""
+    if not hasattr(optimizer, IS_SIZED):
+        raise BadRequest(
+            "the budget has not seen this optimizer's batch size, and so cannot hide the number of rows: "
+            "import sealedsum.privacy before you call make_private"
+        )
+    rate = loader.batch_sampler.sample_rate
+    if isinstance(rate, _RateOfRows) and rate.batch_size is None:
+        raise BadRequest(
+            "the loader had no batch_size, so its sample rate may show the number of rows: "
+            "give it one, or set loader.batch_sampler.sample_rate to a fixed number"
+        )
+    return isinstance(rate, _RateOfRows) or not getattr(optimizer, IS_SIZED)
+
+
+def resize(loader: Any, optimizer: Any, rows: int) -> None:
+    """Gives a loader and its optimizer the sizes that Opacus would give them for so many rows."""
+    sampler = loader.batch_sampler
+    rate, ranks = sampler.sample_rate, getattr(sampler, "num_replicas", 1)
+    if isinstance(rate, _RateOfRows) and rate.batch_size:
+        rows = max(rows, rate.batch_size) if rate.drops_last or rows < rate.batch_size / 2 else rows
+        rate = 1 / (rows // rate.batch_size if rate.drops_last else math.ceil(rows / rate.batch_size))
+    sampler.sample_rate = loader.sample_rate = rate
+    setattr(sampler, "steps" if hasattr(sampler, "steps") else "num_batches", max(round(1 / rate), 1))
+    expected = max(int(rows * min(rate, 1)), 1)
+    optimizer.expected_batch_size = expected if ranks == 1 else expected / ranks
+    if isinstance(noise := optimizer.noise_multiplier, _NoiseOfRows):
+        optimizer.noise_multiplier = get_noise_multiplier(sample_rate=rate, **noise.goal)
+    setattr(optimizer, IS_SIZED, True)
+
+
+def _note_batch_sizes() -> None:
+    make, make_with_epsilon = PrivacyEngine.make_private, PrivacyEngine.make_private_with_epsilon
+
+    @wraps(make)
+    def make_private(engine: Any, **arguments: Any) -> Any:
+        made = make(engine, **arguments)
+        given, optimizer, loader = arguments["data_loader"], made[1], made[-1]
+        setattr(optimizer, IS_SIZED, False)
+        was_drawn = getattr(given.batch_sampler, "sample_rate", None)
+        if isinstance(loader, DPDataLoader) and isinstance(was_drawn, _RateOfRows):
+            loader.batch_sampler.sample_rate = was_drawn
+        elif isinstance(loader, DPDataLoader) and not isinstance(given, DPDataLoader):
+            rate = loader.batch_sampler.sample_rate = _RateOfRows(loader.batch_sampler.sample_rate)
+            rate.batch_size = getattr(given.batch_sampler, "batch_size", None)
+            rate.drops_last = getattr(given.batch_sampler, "drop_last", False)
+        return made
+
+    @wraps(make_with_epsilon)
+    def make_private_with_epsilon(engine: Any, **arguments: Any) -> Any:
+        made = make_with_epsilon(engine, **arguments)
+        named = inspect.signature(make_with_epsilon).parameters.keys()
+        unused = named - {"target_epsilon", "target_delta", "epochs"}
+        noise = made[1].noise_multiplier = _NoiseOfRows(made[1].noise_multiplier)
+        noise.goal = {name: value for name, value in arguments.items() if name not in unused}
+        noise.goal["accountant"] = engine.accountant.mechanism()
+        return made
+
+    PrivacyEngine.make_private = make_private
+    PrivacyEngine.make_private_with_epsilon = make_private_with_epsilon
+
+
+_note_batch_sizes()
