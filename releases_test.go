@@ -17,6 +17,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/devrestore"
+	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/version"
 )
@@ -179,6 +180,7 @@ func TestAReleasesFederationGoesOn(t *testing.T) {
 
 		// The first bank's update is the one that the release encrypted and stored. In the compact
 		// profile that bank needs only the low bits, if it can read the average that the release kept.
+		must.Do(kit.Choose(c.BankKit(0), func(c *kit.Choices) { c.WholeDownloads = new(false) }))
 		submit(t, c, 3, 1, 2)
 		got := fetch(t, c, 3, 0)
 		if !strings.HasSuffix(t.Name(), "standard") && got.Bytes >= whole {

@@ -77,6 +77,7 @@ def main() -> None:
     os.sched_setaffinity(0, cores[args.cores :] or cores)
     layout = {f"layer{i}": np.zeros(args.parameters // TENSORS, np.float32) for i in range(TENSORS)}
     with sealedsum.local_cluster(layout, banks=1, max_weight=WEIGHT) as cluster:
+        (cluster.kits[0] / "choices.json").write_text('{"whole_downloads": false}')
         spawn = multiprocessing.get_context("spawn")
         answers, theirs = spawn.Pipe(duplex=False)
         terms = (cluster.kits[0], cores[: args.cores], args.rounds, args.keep_model, theirs)

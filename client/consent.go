@@ -37,7 +37,7 @@ func (c *choices) read() error {
 			kit.FederationFile, c.dir)
 	}
 	f.Terms.Quorum = max(f.Terms.Quorum, c.leastQuorum)
-	c.last = kit.Choices{Terms: &f.Terms, WholeDownloads: f.WholeDownloads, Accepted: f.Accepted}
+	c.last = kit.Choices{Terms: &f.Terms, WholeDownloads: new(!f.AsksForLowBits()), Accepted: f.Accepted}
 	c.last.AcceptedShares, c.last.AcceptedRoles = f.AcceptedShares, f.AcceptedRoles
 	return nil
 }

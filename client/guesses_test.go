@@ -47,7 +47,7 @@ func TestTwoPairsThatBeganEqualBothStayTied(t *testing.T) {
 func TestNoStepBelowZeroIsUndoneInSilence(t *testing.T) {
 	const each = 1364
 	for _, profile := range []plan.Profile{plan.Compact, plan.Standard} {
-		spec := specOf(3, 4, 0)
+		spec := withShortDownloads(specOf(3, 4, 0))
 		spec.Federation.Profile = profile
 		spec.Federation.Model = model.Layout{
 			{Name: "raw_variance", Shape: []int{each}, Sign: "any"}, {Name: "var", Shape: []int{each}},

@@ -35,9 +35,6 @@ func TestAReceiptFromTheOnlyTwoNodesThatWorkOutlivesTheirDisks(t *testing.T) {
 }
 
 func TestTheSizeOfADownloadSaysNothingOfTheAverage(t *testing.T) {
-	if knownbug.Stands(t, "K26", "nodes can tell that the average has jumped") {
-		return
-	}
 	spec := specOf(3, 3, 0)
 	spec.Federation.Model = model.Flat(10_000)
 	inMemory(t, spec, func(w *world) {

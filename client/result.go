@@ -74,7 +74,7 @@ func (b *Bank) download(ctx context.Context, p *remote.Publication, key *ckks.Ke
 func (b *Bank) receive(ctx context.Context, p *remote.Publication, key *ckks.Key, to receive.Places) (int64, error) {
 	m := p.Manifest
 	to.Shelf, to.LateSums = receive.ShelfFolder(string(b.state)), b.cluster.LateSums(ctx, m.Round)
-	if !b.choices.get().WholeDownloads {
+	if !*b.choices.get().WholeDownloads {
 		to.LastAverage = b.lastAverage
 	}
 	receiver := newCountingReceiver(receive.New(key, m, to), key, m, b.progress)
@@ -93,7 +93,7 @@ func (b *Bank) receive(ctx context.Context, p *remote.Publication, key *ckks.Key
 
 // firstPartOf guesses what the download of round n will begin with.
 func (b *Bank) firstPartOf(n round.Number) api.Part {
-	if b.choices.get().WholeDownloads || !receive.MayGuess(b.lastAverage, n) {
+	if *b.choices.get().WholeDownloads || !receive.MayGuess(b.lastAverage, n) {
 		return api.Aggregate
 	}
 	return api.Low

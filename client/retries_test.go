@@ -133,8 +133,13 @@ func TestACallThatFailsIsNotTakenForAnAnswer(t *testing.T) {
 	})
 }
 
+func withShortDownloads(spec dealer.Spec) dealer.Spec {
+	spec.Federation.WholeDownloads = new(false)
+	return spec
+}
+
 func TestABankDownloadsOnlyTheBitsThatItNeeds(t *testing.T) {
-	inMemory(t, specOf(3, 3, 0), func(w *world) {
+	inMemory(t, withShortDownloads(specOf(3, 3, 0)), func(w *world) {
 		fetch := func(n uint64, value float32) (parts []string) {
 			for bank := range 3 {
 				must.Do(w.offer(bank, n, value))
@@ -163,7 +168,7 @@ func TestABankDownloadsOnlyTheBitsThatItNeeds(t *testing.T) {
 
 		dir := dealer.BankDir(w.dir, bankName(0))
 		federation := must.Get(kit.ReadFederation(dir))
-		federation.WholeDownloads = true
+		federation.WholeDownloads = new(true)
 		must.Do(federation.Write(dir))
 		expect("a bank that wants it whole", fetch(8, -7), "aggregate")
 		if kept := must.Get(filepath.Glob(w.stateOf(0, "averages/*/*.bin"))); len(kept) != 1 {
@@ -215,7 +220,7 @@ func TestALongLogIsReadThroughAKitThatNamesOneNode(t *testing.T) {
 }
 
 func TestABankKeepsNoAverageOfADownloadThatFailed(t *testing.T) {
-	inMemory(t, specOf(3, 3, 0), func(w *world) {
+	inMemory(t, withShortDownloads(specOf(3, 3, 0)), func(w *world) {
 		w.play(1, 0, 1, 2)
 		w.submit(2, 0, 1, 2)
 		w.refuseCalls("/shards/", refusal.Forbidden)

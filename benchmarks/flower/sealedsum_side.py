@@ -15,6 +15,7 @@ def launch(processes: Processes) -> None:
     cluster = sealedsum.local_cluster(base, banks=job.banks, min_weight=least, max_weight=MAX_WEIGHT)
     processes.enter_context(cluster)
     for index, kit in enumerate(cluster.kits):
+        (kit / "choices.json").write_text('{"whole_downloads": false}')
         processes.call(f"bank{index}", run_bank, index, str(kit))
 
 

@@ -1,4 +1,4 @@
-"""Trains real models through a local cluster with the default settings, and shows what the low bits save."""
+"""Trains real models through a local cluster, and shows what the low bits save."""
 
 import argparse
 import json
@@ -32,6 +32,8 @@ def train(job: str, rounds: int, bound: float | None) -> list[str]:
     with sealedsum.local_cluster(
         base, banks=len(trainers), bound=bound, max_weight=cap, deadline=3600
     ) as cluster:
+        for kit in cluster.kits:
+            (kit / "choices.json").write_text('{"whole_downloads": false}')
         banks = cluster.banks()
         for round in range(1, rounds + 1):
             for bank, trainer in zip(banks, trainers, strict=True):

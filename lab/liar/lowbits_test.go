@@ -39,7 +39,9 @@ func TestANodeLearnsOnlyWhetherSomeValueMovedFar(t *testing.T) {
 	if testing.Short() {
 		t.Skip("long: run 'make test-long'")
 	}
-	v := newVictim(t, func(s *devcluster.Spec) { s.Federation.Model = model.Flat(trainedParameters) })
+	v := newVictim(t, func(s *devcluster.Spec) {
+		s.Federation.Model, s.Federation.WholeDownloads = model.Flat(trainedParameters), new(false)
+	})
 	values := make([]float32, trainedParameters)
 	v.train(1, values)
 	for n, moved := range [][]int{nil, {0}, {trainedParameters - 1}, {5000, 15_000, 25_000}} {
@@ -66,7 +68,7 @@ func TestANodeLearnsOnlyWhetherSomeValueMovedFar(t *testing.T) {
 
 // If the bank tried its key on altered low bits, the node could watch whether it asks for the high ones.
 func TestABankDoesNothingWithLowBitsThatNobodyVouchedFor(t *testing.T) {
-	v := newVictim(t, nil)
+	v := newVictim(t, func(s *devcluster.Spec) { s.Federation.WholeDownloads = new(false) })
 	v.play(1)
 	must.Get(v.bank(0).Fetch(v.ctx, 1, 0))
 	p, i := v.play(2), v.impostor(0, 0)
@@ -80,7 +82,7 @@ func TestABankDoesNothingWithLowBitsThatNobodyVouchedFor(t *testing.T) {
 }
 
 func TestNoOperatorCanMakeABankAskForLowBitsAgainstItsKit(t *testing.T) {
-	v := newVictim(t, func(s *devcluster.Spec) { s.Federation.WholeDownloads = true })
+	v := newVictim(t, nil)
 	v.play(1)
 	must.Get(v.bank(0).Fetch(v.ctx, 1, 0))
 	p, i := v.play(2), v.impostor(0, 0)

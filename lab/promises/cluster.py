@@ -112,7 +112,7 @@ class Cluster:
         text = (
             f'[federation]\nname = "trial"\nprofile = "{o.profile}"\nparameters = {PARAMETERS}\nbound = 8.0\n'
             f'quorum = {QUORUM}\ndeadline = "{DEADLINE_S}s"\nreplace_after = "{REPLACE_AFTER}"\n'
-            "allow_fewer_than_five_nodes = true\n"
+            "allow_fewer_than_five_nodes = true\nwhole_downloads = false\n"
             f'retain_rounds = {RETAINED}\ncertificate_lifetime = "{o.lifetime or 86400}s"\n'
         )
         text += f"norm_limit = {NORM_LIMIT}.0\n" * bool(self.holders)

@@ -107,10 +107,10 @@ type federationTable struct {
 	RetainRounds int    `toml:"retain_rounds"`
 	ReplaceAfter string `toml:"replace_after"`
 	LowBits      int    `toml:"low_bits"`
-	// WholeDownloads hides from nodes one bit a round: whether the average has moved far. That gain is not a measured
-	// one. It is off because low bits saved 30% to 36% of the download in four training runs. Turn it on if nodes must
-	// not learn even that bit. See journal/low-bits.md.
-	WholeDownloads bool `toml:"whole_downloads"`
+	// WholeDownloads may be set to false, which saved 30% to 36% of the download in four training runs. That is not the
+	// default, since it shows nodes one bit a round: whether the average has moved far. Do it if the banks' links are
+	// slow, and nodes may know that. See journal/low-bits.md.
+	WholeDownloads *bool `toml:"whole_downloads"`
 
 	// InitialDigest has each bank check that it starts from the agreed weights. No gain was measured. It is off because
 	// only the banks can supply the digest. Set it whenever they have agreed on those weights. It catches mistakes, and

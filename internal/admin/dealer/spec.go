@@ -46,7 +46,7 @@ type Federation struct {
 	// Survey is that of the model's file, if a cluster file names one.
 	Survey *model.Survey
 	// WholeDownloads is the one in kit.Federation.
-	WholeDownloads bool
+	WholeDownloads *bool
 	// InitialDigest is the one in kit.Federation.
 	InitialDigest round.Hash
 

@@ -23,9 +23,8 @@ const ChoicesFile = "choices.json"
 // Choices go before the fields of [Federation] that have the same names.
 type Choices struct {
 	Terms *Terms `json:"terms,omitempty"`
-	// WholeDownloads is off by default: see whole_downloads in internal/admin/dealer/clusterfile.go, and
-	// journal/low-bits.md.
-	WholeDownloads bool                     `json:"whole_downloads,omitempty"`
+	// WholeDownloads cannot be false for a bank whose federation.json has it as true.
+	WholeDownloads *bool                    `json:"whole_downloads,omitempty"`
 	Accepted       map[string][]plan.Limits `json:"accepted_plans,omitempty"`
 	AcceptedKeys   []round.KeyID            `json:"accepted_keys,omitempty"`
 	AcceptedShares map[string][]string      `json:"accepted_shares,omitempty"`
@@ -33,7 +32,10 @@ type Choices struct {
 }
 
 func (c Choices) applyTo(f Federation) Federation {
-	f.Terms, f.WholeDownloads = *cmp.Or(c.Terms, &f.Terms), f.WholeDownloads || c.WholeDownloads
+	f.Terms = *cmp.Or(c.Terms, &f.Terms)
+	if f.WholeDownloads == nil || !*f.WholeDownloads {
+		f.WholeDownloads = cmp.Or(c.WholeDownloads, f.WholeDownloads)
+	}
 	if c.Accepted != nil {
 		f.Accepted = c.Accepted
 	}

@@ -52,9 +52,8 @@ type Federation struct {
 	Zones map[string]string `json:"zones,omitempty"`
 	// InitialDigest, if set, is the SHA-256 of the weights from which every bank must start.
 	InitialDigest round.Hash `json:"initial_digest,omitzero"`
-	// WholeDownloads keeps a bank from asking for low bits, which tells nodes whether the average has moved far.
-	// It is off by default: see whole_downloads in internal/admin/dealer/clusterfile.go, and journal/low-bits.md.
-	WholeDownloads bool `json:"whole_downloads,omitempty"`
+	// WholeDownloads counts as true unless it is false. See [Federation.AsksForLowBits].
+	WholeDownloads *bool `json:"whole_downloads,omitempty"`
 	// Plan is what the dealt key was planned for. An operator plans further models like it.
 	Plan plan.Request `json:"plan,omitzero"`
 	// Accepted has, by model, each change of limits that a bank has consented to, oldest first.
@@ -68,6 +67,10 @@ type Federation struct {
 	// Founding says how many banks were dealt first, and when their first certificates expire.
 	Founding Founding `json:"founding,omitzero"`
 }
+
+// AsksForLowBits reports whether a bank shortens its downloads, which tells nodes whether the average has moved far.
+// It is off by default: see whole_downloads in internal/admin/dealer/clusterfile.go, and journal/low-bits.md.
+func (f *Federation) AsksForLowBits() bool { return f.WholeDownloads != nil && !*f.WholeDownloads }
 
 // Founding describes a federation's first deal.
 type Founding struct {

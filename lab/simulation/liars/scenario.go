@@ -92,6 +92,8 @@ func NewScenario(seed uint64) Scenario {
 		LieGap:     pick[time.Duration](d, 3, 10, 30) * time.Second,
 	}
 	s.Federation = dealer.Federation{
+		WholeDownloads: new(false),
+
 		Name:         "simulated",
 		AlwaysCut:    seed%4 != 3,
 		Model:        model.Flat(pick(d, 4000, 4000, 8000, 48000)),
