@@ -3,8 +3,10 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -26,12 +28,18 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/version"
 )
 
+// doNotRestart is the exit status after which each further start could use up an attempt at a signing device's PIN.
+const doNotRestart = 3
+
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := newRootCommand().ExecuteContext(ctx)
 	stop()
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "sealedsum-holder:", err)
+		if identity.MayHaveUsedAPIN(err) {
+			os.Exit(doNotRestart)
+		}
 		os.Exit(1)
 	}
 }
@@ -142,9 +150,23 @@ func run(ctx context.Context, dir string) error {
 		log.Warn(warning)
 	}
 	log.Info("started", "version", version.Program, "terms", k.Federation.Terms.String())
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	go func() { stop(awaitRefusal(ctx, k.Credentials)) }()
 	go renewCertificate(ctx, k, h, server)
 	server.Run(ctx)
+	if err := context.Cause(ctx); errors.Is(err, identity.ErrDeviceRefuses) {
+		return err
+	}
 	return nil
+}
+
+// awaitRefusal returns once the holder's device will sign no more, so that it does not run on and do nothing.
+func awaitRefusal(ctx context.Context, c *identity.Credentials) (err error) {
+	for err == nil && clock.Sleep(ctx, time.Second) {
+		err = cmp.Or(c.DeviceRefusal(), c.NewKeyRefusal())
+	}
+	return err
 }
 
 // renewCertificate takes in the authority's letter whenever there may be one.

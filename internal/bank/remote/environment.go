@@ -112,7 +112,7 @@ func New(k *kit.Kit, wrap api.Wrap) *Cluster {
 		addresses = append(addresses, api.Address{Name: round.NodeName(n.Name), URL: n.URL, Zone: k.Federation.Zones[n.Name]})
 	}
 	env := &network{Credentials: k.Credentials, federation: k.Federation}
-	env.dialer = transport.Dialer{Wrap: wrap, Proxy: transport.ProxyFromEnvironment}
+	env.dialer = transport.Dialer{Wrap: wrap, Proxy: transport.ProxyFromEnvironment, Device: k.Credentials}
 	c := NewIn(env, Pinned{k.Federation.Genesis, k.Federation.Terms, k.Federation.TwoOperators}, addresses)
 	env.notices, c.dealtBanks = c.Notices, k.Federation.Founding.Banks
 	if k.Credentials.Self().Role != identity.Bank {

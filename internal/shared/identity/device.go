@@ -14,8 +14,11 @@ import (
 	"fmt"
 	"io"
 	"math/big"
+	"os/exec"
+	"regexp"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -29,6 +32,10 @@ const (
 	deviceSecretBytes = 32
 	// signTimeout allows for a device that waits for a touch.
 	signTimeout = time.Minute
+	// A command that fails is run once more after failurePause, since a token locks after three wrong PINs or more.
+	// With temporaryStatus, which is EX_TEMPFAIL, it says that it has used up no attempt.
+	failurePause, temporaryPause = 30 * time.Second, time.Second
+	temporaryStatus              = 75
 )
 
 // Device says how to sign with a key that is in one. The zero value stands for a key in a file.
@@ -49,7 +56,83 @@ type deviceKey struct {
 // device has one command run at a time, since many devices take only one login at a time.
 var device struct {
 	sync.Mutex
-	hasSigned sync.Map // by the command and the public key
+	records sync.Map // has a *deviceRecord for each deviceKey.name
+	// signing counts the signatures that are wanted now. The others are of the last that has ended.
+	signing, took atomic.Int64
+	endedAt       atomic.Pointer[time.Time]
+}
+
+// deviceRecord is how one command has fared in this process. It is replaced, and never changed.
+type deviceRecord struct {
+	hasSigned bool
+	// failure stands in for the command until retryAt, or for good if it is an [ErrDeviceRefuses].
+	failure error
+	retryAt time.Time
+	// mayBeRefusal is set by a failure that may have used up an attempt at the PIN, until a signature is made.
+	mayBeRefusal bool
+}
+
+// ErrDeviceRefuses is in the error of a signing command that this process will not run again.
+var ErrDeviceRefuses = errors.New("it is not run again, or a wrong PIN could lock the device")
+
+// errDevice is in the error of any signing command that has failed.
+var errDevice = errors.New("the command that signs with the key in its device failed")
+
+// MayHaveUsedAPIN reports whether an error is that of a signing command which did not say that it may be run again.
+// A service must then not be restarted unasked.
+func MayHaveUsedAPIN(err error) bool {
+	exit, _ := errors.AsType[*exec.ExitError](err)
+	return errors.Is(err, errDevice) && (exit == nil || exit.ExitCode() != temporaryStatus)
+}
+
+var namesPIN = regexp.MustCompile(`(?i)(^|[^a-z])pin([^a-z]|$)`)
+
+// after returns the record once the command has failed.
+func (r deviceRecord) after(err error, complaint []byte) *deviceRecord {
+	// The error does not quote the command, which may have a PIN in it.
+	r.failure = fmt.Errorf("%w (%w): %.500s", errDevice, err, bytes.TrimSpace(complaint))
+	switch {
+	case !MayHaveUsedAPIN(r.failure):
+		r.retryAt = time.Now().Add(temporaryPause)
+	case r.mayBeRefusal || namesPIN.Match(complaint):
+		r.failure = fmt.Errorf("%w; %w. See to that, and start this program again", r.failure, ErrDeviceRefuses)
+	default:
+		r.retryAt, r.mayBeRefusal = time.Now().Add(failurePause), true
+	}
+	return &r
+}
+
+func (k *deviceKey) name() [sha256.Size]byte {
+	point, _ := k.public.Bytes() // It is a valid key.
+	return sha256.Sum256(append(point, k.command...))
+}
+
+func (k *deviceKey) record() deviceRecord {
+	if r, ok := device.records.Load(k.name()); ok {
+		return *r.(*deviceRecord)
+	}
+	return deviceRecord{}
+}
+
+// Signing implements transport.Device, for all devices of the process.
+func (c *Credentials) Signing() (took time.Duration, busyAt time.Time) {
+	if device.signing.Load() > 0 {
+		busyAt = time.Now()
+	} else if ended := device.endedAt.Load(); ended != nil {
+		busyAt = *ended
+	}
+	return time.Duration(device.took.Load()), busyAt
+}
+
+// DeviceRefusal returns an [ErrDeviceRefuses] if the present key can make no further signature.
+func (c *Credentials) DeviceRefusal() error {
+	if device.endedAt.Load() == nil { // No key is in a device, which saves a look at the disk.
+		return nil
+	}
+	if key, ok := c.current().key.(*deviceKey); ok && errors.Is(key.record().failure, ErrDeviceRefuses) {
+		return key.record().failure
+	}
+	return nil
 }
 
 // newKey returns the device's key if it works, or draws one if there is no device.
@@ -100,17 +183,26 @@ func (k *deviceKey) Public() crypto.PublicKey { return k.public }
 
 // Sign checks what the command returns, so that a wrong key shows here, and not as a refusal by every node.
 func (k *deviceKey) Sign(_ io.Reader, hash []byte, _ crypto.SignerOpts) ([]byte, error) {
+	device.signing.Add(1)
+	defer device.signing.Add(-1)
 	device.Lock()
 	defer device.Unlock()
+	before, began := k.record(), time.Now()
+	if errors.Is(before.failure, ErrDeviceRefuses) || began.Before(before.retryAt) {
+		return nil, before.failure
+	}
 	ctx, cancel := context.WithTimeout(context.Background(), signTimeout)
 	defer cancel()
 	cmd := shellCommand(ctx, k.command)
 	var complaint bytes.Buffer
 	cmd.Stdin, cmd.Stderr, cmd.WaitDelay = bytes.NewReader(hash), &complaint, time.Second
 	signature, err := cmd.Output()
-	if err != nil { // The error does not quote the command, which may have a PIN in it.
-		return nil, fmt.Errorf("the command that signs with the key in its device failed (%v): %.500s",
-			err, bytes.TrimSpace(complaint.Bytes()))
+	device.took.Store(int64(time.Since(began)))
+	device.endedAt.Store(new(time.Now()))
+	if err != nil {
+		after := before.after(err, complaint.Bytes())
+		device.records.Store(k.name(), after)
+		return nil, after.failure
 	}
 	const half = 32 // PKCS #11 gives the two numbers side by side.
 	if len(signature) == 2*half && !ecdsa.VerifyASN1(k.public, hash, signature) {
@@ -121,21 +213,17 @@ func (k *deviceKey) Sign(_ io.Reader, hash []byte, _ crypto.SignerOpts) ([]byte,
 		return nil, errors.New("the signing command wrote no signature by the expected key: check which key it uses, " +
 			"that it does not hash its input, and that it prints nothing else")
 	}
+	device.records.Store(k.name(), &deviceRecord{hasSigned: true})
 	return signature, nil
 }
 
-// try signs once in a process, before the key is put to use. Otherwise every retry of a
-// connection would try a wrong PIN again, and the device would lock.
+// try signs once in a process, before the key is put to use, so that a device which does not work shows at once.
 func (k *deviceKey) try() error {
-	point, _ := k.public.Bytes() // It is a valid key.
-	name := sha256.Sum256(append(point, k.command...))
-	if _, hasSigned := device.hasSigned.Load(name); hasSigned {
+	if k.record().hasSigned {
 		return nil
 	}
+	name := k.name()
 	_, err := k.Sign(nil, digest("trial", name[:]), crypto.SHA256)
-	if err == nil {
-		device.hasSigned.Store(name, true)
-	}
 	return err
 }
 

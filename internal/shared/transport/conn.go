@@ -106,6 +106,7 @@ func (c *Conn) Do(ctx context.Context, r Request, read func(*http.Response) erro
 	}
 	ctx, watch := c.liveness.watch(ctx, r.Quiet)
 	defer watch.stop()
+	c.liveness.greet(ctx)
 	err := c.do(ctx, r, watch, read)
 	if errors.Is(err, errOldCertificate) {
 		err = c.do(ctx, r, watch, read)
@@ -113,6 +114,8 @@ func (c *Conn) Do(ctx context.Context, r Request, read func(*http.Response) erro
 	switch _, refused := errors.AsType[*refusal.Error](err); {
 	case err == nil || refused:
 		return err
+	case c.liveness.device != nil && c.liveness.device.DeviceRefusal() != nil:
+		return refusal.New(refusal.Forbidden, "%v", c.liveness.device.DeviceRefusal())
 	case ctx.Err() == nil:
 		c.liveness.fail()
 	default:

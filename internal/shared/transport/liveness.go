@@ -45,6 +45,8 @@ type liveness struct {
 	// It says for how long that link stood still.
 	awaitUplink func(context.Context) time.Duration
 	site        atomic.Pointer[site]
+	device      Device // may be nil
+	awaitsTurn  atomic.Bool
 
 	mu       sync.Mutex
 	failed   bool
@@ -106,6 +108,7 @@ func (l *liveness) startPing() *ping {
 	l.pinging = p
 	go func() {
 		defer close(p.done)
+		l.takeTurn(p.done)
 		ctx, cancel := context.WithTimeout(context.Background(), maxPingTimeout)
 		defer cancel()
 		p.err = l.ping(ctx)
@@ -184,7 +187,7 @@ func (l *liveness) alive(call context.Context) bool {
 	// Other nodes may have shown meanwhile that everything is slow.
 	clock.Sleep(asking, patience()-time.Since(began))
 	stop()
-	isAlive := <-answer
+	isAlive := <-answer || l.hasSignedSince(began)
 	if !isAlive {
 		l.fail()
 		if home.isDoubted(patience()) {
@@ -227,6 +230,8 @@ func (w *watchdog) run(quiet time.Duration) {
 		switch moves := w.moves.Load(); {
 		case moves != seen:
 			seen, movedAt = moves, time.Now()
+		case w.liveness.hasSignedSince(movedAt):
+			movedAt = time.Now()
 		case time.Since(movedAt) > maxSilence:
 			w.cancel(errSilent)
 		case time.Since(movedAt) < max(silenceBeforePing, min(w.liveness.expected(), maxPingTimeout)):
