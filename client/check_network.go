@@ -128,9 +128,8 @@ func (c *checker) explainNetworkError(err error) string {
 }
 
 func (c *checker) explainCertificate(cert *x509.Certificate) string {
-	options := x509.VerifyOptions{Roots: c.kit.Credentials.ClientTLS("").RootCAs, CurrentTime: cert.NotBefore}
-	switch _, err := cert.Verify(options); {
-	case err != nil:
+	switch {
+	case !c.kit.Credentials.IsOfANode(cert):
 		return fmt.Sprintf(
 			"the certificate there was issued by %q, not by this federation; if a proxy or firewall inspects TLS, "+
 				"have this host exempted, and otherwise check that this is the right kit", cert.Issuer)

@@ -55,7 +55,7 @@ func newBucket(address string) (*bucket, error) {
 		return nil, err
 	}
 	b.endSilentConnections(transport)
-	keys, err := findCredentials()
+	keys, err := b.findCredentials()
 	if err != nil {
 		return nil, refusal.New(refusal.BadRequest, "there are no credentials for %s: set AWS_ACCESS_KEY_ID and "+
 			"AWS_SECRET_ACCESS_KEY, or AWS_PROFILE, or AWS_EC2_METADATA_DISABLED=false for this machine's role (%v)",
@@ -97,7 +97,7 @@ func findRoots() (*x509.CertPool, error) {
 }
 
 // findCredentials asks a cloud's metadata service only if a variable says that there is one.
-func findCredentials() (*credentials.Credentials, error) {
+func (b *bucket) findCredentials() (*credentials.Credentials, error) {
 	role := cmp.Or(os.Getenv("AWS_WEB_IDENTITY_TOKEN_FILE"),
 		os.Getenv("AWS_CONTAINER_CREDENTIALS_RELATIVE_URI"), os.Getenv("AWS_CONTAINER_CREDENTIALS_FULL_URI"))
 	keys := credentials.NewFileAWSCredentials("", "")
@@ -106,7 +106,13 @@ func findCredentials() (*credentials.Credentials, error) {
 		keys = credentials.NewEnvAWS()
 	case os.Getenv("AWS_PROFILE") != "":
 	case role != "" || strings.EqualFold(os.Getenv("AWS_EC2_METADATA_DISABLED"), "false"):
-		keys = credentials.NewIAM("")
+		// Go's default client would have no roots in the container image, and no timeout.
+		transport, err := newTransport(true)
+		if err != nil {
+			return nil, err
+		}
+		b.endSilentConnections(transport)
+		keys = credentials.New(&credentials.IAM{Client: &http.Client{Transport: transport}})
 	}
 	found, err := keys.GetWithContext(nil)
 	if err == nil && found.SecretAccessKey == "" {

@@ -101,9 +101,9 @@ func (c *Conn) race(first *endpoint, rest []*endpoint, lead, limit time.Duration
 	answers := make(chan answer, 1+len(rest))
 	probe := func(e *endpoint, pause time.Duration) {
 		for again := ctx.Err() == nil; again; again = clock.Sleep(ctx, pause) {
-			resp, err := e.client.MemberList(ctx)
+			term, err := c.readTerm(ctx, e)
 			if err == nil {
-				answers <- answer{e, resp.Header.RaftTerm}
+				answers <- answer{e, term}
 				return
 			}
 			if len(rest) == 0 {
@@ -130,6 +130,22 @@ func (c *Conn) race(first *endpoint, rest []*endpoint, lead, limit time.Duration
 	case <-ctx.Done():
 		return false
 	}
+}
+
+// readTerm is the probe. Only from etcd 3.5 on is the list of members a linearizable read.
+func (c *Conn) readTerm(ctx context.Context, e *endpoint) (uint64, error) {
+	if c.isExternal.Load() {
+		resp, err := e.client.Txn(ctx).Then(clientv3.OpGet("sealedsum/v1/probe")).Commit()
+		if err != nil {
+			return 0, err
+		}
+		return resp.Header.RaftTerm, nil
+	}
+	resp, err := e.client.MemberList(ctx)
+	if err != nil {
+		return 0, err
+	}
+	return resp.Header.RaftTerm, nil
 }
 
 func (c *Conn) settle(e *endpoint, term uint64) {
