@@ -9,6 +9,7 @@ import (
 	"encoding/json"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/sealedsum/sealedsum/internal/node/rules"
@@ -38,25 +39,41 @@ func OfOrder(signed *policy.SignedOrder) Line {
 // FollowOrders records each order in a model's chain, whichever node took it, until ctx ends. The log itself says
 // which it has already, so after a crash or an absence it misses none.
 func (l *Log) FollowOrders(ctx context.Context, model string, head func() (*rules.State, <-chan struct{})) {
-	recorded, oldest := l.recordedOrders(model)
+	recorded := l.recordedOrders(model)
 	for done := (round.Position{}); ctx.Err() == nil; {
 		state, changed := head()
 		from := done.Count
-		if !state.Extends(done) { // A restore has cut the chain short.
-			from = 0
+		if from == 0 || !state.Extends(done) { // A restore has cut the chain short.
+			from = rotatedAway(state.Orders, recorded)
 		}
-		for i, signed := range state.Orders[from:] {
-			if from+uint64(i)+1 < oldest || recorded[signed.Hash()] { // Those before the oldest have been rotated away.
-				continue
-			}
-			line := OfOrder(signed).By(signerOf(signed))
-			line.Model, line.Outcome = model, InForce
-			for !l.Record(line) && clock.Sleep(ctx, timing.Retry) {
-			}
-			recorded[line.Hash] = true
-		}
+		l.recordOrders(ctx, model, state.Orders[from:], recorded)
 		done = state.Position()
 		clock.Await(ctx, changed, nil, timing.Idle)
+	}
+}
+
+// RecordChain is FollowOrders for the chain of a model that has been removed.
+func (l *Log) RecordChain(ctx context.Context, model string, chain []*policy.SignedOrder) {
+	recorded := l.recordedOrders(model)
+	l.recordOrders(ctx, model, chain[rotatedAway(chain, recorded):], recorded)
+}
+
+// rotatedAway counts the orders before the first of this very chain that the log has. The log may also have those of a
+// chain that a restore has lost, whose numbers mean nothing here.
+func rotatedAway(chain []*policy.SignedOrder, recorded map[round.Hash]bool) uint64 {
+	return uint64(max(slices.IndexFunc(chain, func(o *policy.SignedOrder) bool { return recorded[o.Hash()] }), 0))
+}
+
+func (l *Log) recordOrders(ctx context.Context, model string, orders []*policy.SignedOrder, recorded map[round.Hash]bool) {
+	for _, signed := range orders {
+		if recorded[signed.Hash()] {
+			continue
+		}
+		line := OfOrder(signed).By(signerOf(signed))
+		line.Model, line.Outcome = model, InForce
+		for !l.Record(line) && clock.Sleep(ctx, timing.Retry) {
+		}
+		recorded[line.Hash] = true
 	}
 }
 
@@ -68,10 +85,10 @@ func signerOf(signed *policy.SignedOrder) (signer identity.Identity) {
 	return signer
 }
 
-// recordedOrders returns the orders of a model that the files have, and the lowest of their numbers.
+// recordedOrders returns the orders of a model that the files have.
 // What cannot be read is only recorded again.
-func (l *Log) recordedOrders(model string) (hashes map[round.Hash]bool, oldest uint64) {
-	hashes = map[round.Hash]bool{}
+func (l *Log) recordedOrders(model string) map[round.Hash]bool {
+	hashes := map[round.Hash]bool{}
 	dir, name := filepath.Split(l.file.Filename)
 	rotated := strings.TrimSuffix(name, filepath.Ext(name)) + "-"
 	entries, _ := os.ReadDir(dir)
@@ -87,10 +104,10 @@ func (l *Log) recordedOrders(model string) (hashes map[round.Hash]bool, oldest u
 			var line Line
 			if bytes.Contains(lines.Bytes(), []byte(InForce)) && json.Unmarshal(lines.Bytes(), &line) == nil &&
 				line.Outcome == InForce && line.Model == model && line.Node == l.node {
-				hashes[line.Hash], oldest = true, min(cmp.Or(oldest, line.Sequence), line.Sequence)
+				hashes[line.Hash] = true
 			}
 		}
 		file.Close()
 	}
-	return hashes, oldest
+	return hashes
 }

@@ -66,7 +66,7 @@ func TestTheAuditLogsAccountForARound(t *testing.T) {
 	want(c.OperatorKit(), "backup", auditlog.OK, 0)
 	must.Do(clustertest.Bank(t, c, 1).Decline(ctx, 1))
 	awaitAudit(t, "a decline that names nobody", func(l auditlog.Line) bool {
-		return l.Action == "decline" && l.Outcome == auditlog.OK && l.Caller+l.Serial+l.Address == ""
+		return l.Action == "decline" && l.Outcome == auditlog.OK && l.Caller+l.Serial+l.Address == "" && l.Bytes == 0
 	}, nodes...)
 
 	bank := must.Get(kit.Open(c.BankKit(0)))

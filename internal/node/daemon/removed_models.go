@@ -7,6 +7,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/node/blobs"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
@@ -20,17 +21,36 @@ func (m *machine) endModel(name string) {
 	m.first().node.Status.RemoveModel(name)
 }
 
-// deleteModel deletes a removed model's files, and then its records. Every start calls it again, so a crash leaves
+// deleteModel deletes a removed model's files, and then its records but for the orders. Every start calls it again, so a crash leaves
 // nothing behind for good.
 func (m *machine) deleteModel(ctx context.Context, name string) {
 	if !m.awaitSettledOrders(ctx) {
 		return
 	}
+	go m.auditRemovedModel(ctx, name) // It reads the log's disk, which must not hold up a stop.
 	if err := errors.Join(m.files.Remove(blobs.ModelFolder(name)), m.kept.Forget(name)); err != nil {
 		m.log.Warn("cannot delete the files of a removed model", "model", name, "error", err)
 	}
 	// The other nodes must hear of the order first, since one that had not would take the deletion for a forgery.
 	for clock.Sleep(ctx, timing.Idle) && m.ledger.DropModel(ctx, name) != nil {
+	}
+}
+
+// auditRemovedModel records the orders that this node has missed, because it was away or the model's loops ended first.
+func (m *machine) auditRemovedModel(ctx context.Context, name string) {
+	state, _ := m.ledger.Head()
+	origin, err := policy.ReadOrigin(m.kit.Credentials, state.Genesis, state.Orders, name)
+	for err == nil && clock.Sleep(ctx, timing.SlowRetry) { // The lines of those loops reach the file meanwhile.
+		orders, unread := m.ledger.OrdersOfRemoved(ctx, name)
+		if unread != nil {
+			continue
+		}
+		log, credentials := policy.NewLog(origin.Shape.Order), m.kit.Credentials.ForModel(name)
+		// Any node can write to the ledger.
+		m.audit.RecordChain(ctx, name, slices.DeleteFunc(orders, func(o *policy.SignedOrder) bool {
+			return log.Add(credentials, o) != nil
+		}))
+		return
 	}
 }
 

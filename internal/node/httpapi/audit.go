@@ -9,12 +9,15 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/node/auditlog"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
 // otherAction is for a call that only asks how things stand, or prepares the next. Only its refusal is recorded.
 const otherAction = "call"
+
+const complaintPattern = "POST /v1/complaints"
 
 // actions names what the audit log calls each route that hands over data or changes something.
 var actions = map[string]string{
@@ -32,7 +35,7 @@ var actions = map[string]string{
 	"GET /v1/rounds/{round}/consents":                 "download",
 	"POST /v1/rounds/{round}/key-sums":                "download",
 	"GET /v1/base/{hash}/{shard}":                     "download",
-	"POST /v1/complaints":                             "complaint",
+	complaintPattern:                                  "complaint",
 	"POST /v1/orders":                                 "order",
 	"POST /v1/mail":                                   "letters",
 	"GET /v1/ledger":                                  "ledger",
@@ -54,7 +57,7 @@ func (s *Server) auditSuccess(c *call, sentBytes int64) {
 	if c.Method != http.MethodGet {
 		line.Bytes = max(c.ContentLength, 0)
 	}
-	s.Audit.Record(line)
+	s.Audit.Record(c.withoutDecliner(line))
 }
 
 func (s *Server) auditRefusal(c *call, refused *refusal.Error) {
@@ -66,7 +69,29 @@ func (s *Server) auditRefusal(c *call, refused *refusal.Error) {
 		line.Detail += ": "
 	}
 	line.Outcome, line.Detail = string(refused.Code.Kind().Code), line.Detail+refused.Message
+	if refused.Code != refusal.Forbidden || c.complaint != nil { // Whoever is turned away at the door is no member.
+		line = c.withoutDecliner(line)
+	}
 	s.Audit.RecordRefusal(line)
+}
+
+// mayBeDecline is also true of a complaint that is refused before it has been read.
+func (c *call) mayBeDecline() bool {
+	read := c.complaint
+	return c.Pattern == complaintPattern &&
+		(read == nil || read.Fault == record.Declined && read.Proof == nil && read.Revocation == nil)
+}
+
+// withoutDecliner keeps of a decline's line only what is the same for every bank, since operators learn only how many
+// decline. A size or a refusal's words could give the name away.
+func (c *call) withoutDecliner(line auditlog.Line) auditlog.Line {
+	if !c.mayBeDecline() {
+		return line
+	}
+	if c.complaint != nil {
+		line.Action = "decline"
+	}
+	return auditlog.Line{Action: line.Action, Outcome: line.Outcome, Model: line.Model, Call: line.Call}
 }
 
 // auditLine reads the request itself, since a call may be refused before its caller or its path has been accepted.
@@ -82,10 +107,6 @@ func (s *Server) auditLine(c *call) auditlog.Line {
 	}
 	if n, err := strconv.ParseUint(c.PathValue("round"), 10, 63); err == nil {
 		line.Round = round.Number(n)
-	}
-	if c.isUnnamed {
-		line.Action, line.Address = "decline", ""
-		return line
 	}
 	return line.By(caller)
 }

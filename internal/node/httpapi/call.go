@@ -17,6 +17,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
@@ -48,8 +49,8 @@ type call struct {
 	leases []*admission.Lease
 	// audit has what only the handler can tell the audit log.
 	audit auditlog.Line
-	// isUnnamed keeps the caller out of that log, since operators learn only how many banks decline a round.
-	isUnnamed bool
+	// complaint is what the caller has sent, once that has been read.
+	complaint *record.Complaint
 }
 
 func (c *call) bank() round.Bank { return round.Bank(c.caller.Name) }

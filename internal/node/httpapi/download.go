@@ -136,7 +136,7 @@ func (s *Server) complain(c *call) error {
 	if err := c.readJSON(complaint); err != nil {
 		return err
 	}
-	c.isUnnamed = complaint.Fault == record.Declined && complaint.Proof == nil && complaint.Revocation == nil
+	c.complaint = complaint
 	if complaint.Proof != nil {
 		if err := s.Node.Witness.Examine(c.Context(), c.bank(), complaint.Round, complaint.Proof); err != nil {
 			return err

@@ -15,6 +15,7 @@ func TestDroppingAModelLeavesTheOthers(t *testing.T) {
 	stays := map[string]bool{
 		"sealedsum/v1/state/head": true, "sealedsum/v1/models/m10/state/head": true,
 		"sealedsum/v1/models/m1/state/head": false, "sealedsum/v1/models/m1/group/1/tick": false,
+		"sealedsum/v1/models/m1/state/of-round/1/receipt": false, "sealedsum/v1/models/m1/state/order/1": true,
 	}
 	for key := range stays {
 		must.Get(kv.Txn(t.Context(), nil, []ledger.Op{{Key: key, Value: []byte("{}")}}))

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"context"
+	"encoding/json"
 	"log/slog"
 	"maps"
 	"slices"
@@ -44,12 +45,40 @@ func (l *Ledger) createModels(ctx context.Context, g policy.Genesis) error {
 	return nil
 }
 
-// DropModel deletes every record of a model that has been removed.
+// DropModel deletes every record of a model that has been removed, but for its orders. A node that was away needs those
+// for its audit log.
 func (l *Ledger) DropModel(ctx context.Context, name string) error {
 	ctx, cancel := context.WithTimeout(ctx, timing.LedgerRequest)
 	defer cancel()
-	_, err := l.ForModel(policy.Policy{Model: name}, l.log).kv.Txn(ctx, nil, []Op{{Key: keyPrefix}})
+	kv := l.ForModel(policy.Policy{Model: name}, l.log).kv
+	entries, err := kv.List(ctx, statePrefix)
+	if err != nil {
+		return err
+	}
+	ops := []Op{{Key: groupPrefix}}
+	for _, e := range entries {
+		kind, _, _ := splitKey(e.Key)
+		isListed := slices.ContainsFunc(ops, func(op Op) bool { return op.Key == statePrefix+kind })
+		if !isListed && !strings.HasPrefix(orderKey(0), statePrefix+kind) {
+			ops = append(ops, Op{Key: statePrefix + kind})
+		}
+	}
+	_, err = kv.Txn(ctx, nil, ops)
 	return err
+}
+
+// OrdersOfRemoved returns what the ledger has as a removed model's orders, in their sequence. Nothing has checked them.
+func (l *Ledger) OrdersOfRemoved(ctx context.Context, name string) (orders []*policy.SignedOrder, err error) {
+	ctx, cancel := context.WithTimeout(ctx, timing.LedgerRequest)
+	defer cancel()
+	entries, err := l.ForModel(policy.Policy{Model: name}, l.log).kv.List(ctx, statePrefix+"order/")
+	slices.SortFunc(entries, func(a, b Entry) int { return strings.Compare(a.Key, b.Key) })
+	for _, e := range entries {
+		if order := new(policy.SignedOrder); json.Unmarshal(e.Value, order) == nil {
+			orders = append(orders, order)
+		}
+	}
+	return orders, err
 }
 
 // modelKV shows one model's keys as if they were the only ones.
