@@ -170,7 +170,7 @@ func (p programListing) program() string {
 	return text
 }
 
-// memberListing is an operator, a reader or a key holder.
+// memberListing is an operator, a reader, a key holder, or a bank that is not on the roster.
 type memberListing struct {
 	Role string `json:"role"`
 	Name string `json:"name"`
@@ -221,13 +221,18 @@ func newBankListCommand() *cobra.Command {
 			Holders []string `json:"holders_waiting,omitempty"`
 			Others  []string `json:"others_waiting,omitempty"`
 		}{MaxWeight: ledger.Settings.Key.Residue.MaxWeight}
+		enrolled := map[round.Bank]bool{}
+		for _, m := range ledger.Members {
+			enrolled[m.Bank] = true
+		}
 		for _, cert := range known {
 			isRevoked := slices.Contains(ledger.Revoked, round.Revocation{Role: cert.Role, Name: cert.Name})
-			if cert.Role != string(identity.Bank) && cert.Role != string(identity.Node) && !isRevoked {
+			isEnrolled := cert.Role == string(identity.Bank) && enrolled[round.Bank(cert.Name)]
+			if !isEnrolled && cert.Role != string(identity.Node) && !isRevoked {
 				result.Members = append(result.Members, memberListing{cert.Role, cert.Name, listProgram(cert.Program)})
 			}
 			switch {
-			case cert.Role == string(identity.Bank) || isRevoked || cert.Issued.IsZero() || cert.Issued.Equal(cert.Seen):
+			case isEnrolled || isRevoked || cert.Issued.IsZero() || cert.Issued.Equal(cert.Seen):
 			case cert.Role == string(identity.Holder):
 				result.Holders = append(result.Holders, cert.Name)
 			default:
