@@ -46,7 +46,7 @@ var onlyImporters = map[string][]string{
 var pure = []string{
 	"round", "record", "policy", "place", "rules",
 	"plan", "residue", "ckks", "narrow", "wide", "model", "sizing", "admission",
-	"sharing", "sketch", "holders", "relay", "recovery", "electorate", "decide",
+	"sharing", "sketch", "holders", "relay", "recovery", "electorate", "decide", "intent",
 }
 
 func goList(t *testing.T, args ...string) []string {

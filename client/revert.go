@@ -29,7 +29,7 @@ func (b *Bank) FetchBase(ctx context.Context, wait time.Duration) (*Aggregate, e
 	if err != nil {
 		return nil, err
 	}
-	if s.IsReverted() {
+	if s.IsReverted() || s.isBaseNamed {
 		return b.Fetch(ctx, s.BaseRound, wait)
 	}
 	return b.Fetch(ctx, Latest, wait)
@@ -45,7 +45,7 @@ func (b *Bank) checkRevert(ctx context.Context, info *api.RoundInfo, base round.
 		return err
 	}
 	orders, err := b.cluster.Orders(ctx)
-	if err == nil && policy.RevertsIn(orders).Between(info.Previous, info.Round).To != info.RevertedTo {
+	if err == nil && policy.RevertsIn(orders).LastBetween(info.Previous, info.Round).To != info.RevertedTo {
 		return refusal.New(refusal.Unavailable, "a node says that the model was reverted to round %d, and no operator "+
 			"has signed that; try again, and tell the operator if this goes on", info.RevertedTo)
 	}

@@ -25,6 +25,9 @@ type Status struct {
 	Receipts, Quorum int
 	// Why says in plain words what the newest round is waiting for.
 	Why string
+
+	// isBaseNamed is set if a revert has named BaseRound. After a restore that may be the bank's own latest round.
+	isBaseNamed bool
 }
 
 // Rounds is a run of round numbers, with both ends.
@@ -53,7 +56,7 @@ func (b *Bank) Status(ctx context.Context) (*Status, error) {
 		}
 		public.BaseRound = public.LatestPublished
 		if s.BaseRound != s.LatestPublished {
-			public.BaseRound = uint64(s.BaseRound)
+			public.BaseRound, public.isBaseNamed = uint64(s.BaseRound), s.BaseRound != 0
 		}
 		for _, r := range s.Discarded {
 			public.Discarded = append(public.Discarded, Rounds{uint64(r.First), uint64(r.Last)})

@@ -98,7 +98,7 @@ func TestAProposalEndsWhenItIsUsedOrWithdrawnOrOld(t *testing.T) {
 
 		what.Approval = w.propose(oscar, what)
 		signed := w.signAs(w.operator, what)
-		if err := w.state().CheckApprovalAt(signed.Peek(), time.Now().Add(policy.ProposalLife+time.Hour)); err == nil {
+		if err := w.state().CheckApprovalAt(signed.Peek(), time.Now().Add(policy.ProposalLife+time.Hour), 0); err == nil {
 			w.Error("a backdated order can use a proposal that has lapsed")
 		}
 		must.Get(w.operator.Conn("node-0").Give(w.Context(), signed))

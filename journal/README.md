@@ -42,6 +42,7 @@ Entries are not updated when later work changes a figure or [a word](places.md#o
 | [new-cluster-after-a-stop](new-cluster-after-a-stop.md) | how two processes of one voter are kept apart when there is no quorum |
 | [attack-on-the-ledger](attack-on-the-ledger.md) | what an attack on that, on the restore and on backups broke, and what held |
 | [safe-restores](safe-restores.md) | what a resume checks and repeats, so that a restore rests on nobody's memory |
+| [restore-to-a-state](restore-to-a-state.md) | a restore works out the state that the operators last meant, and does not replay their reverts and pins |
 | [operator-drills](operator-drills.md) | a newcomer does each drill from the manual, and counts the commands |
 | [one-operator](one-operator.md) | recovery, restore and its rehearsal from one operator's kit |
 | [ledger-four-of-five](ledger-four-of-five.md) | going on after a power cut without the fifth voter, which was later deleted |

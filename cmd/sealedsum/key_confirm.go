@@ -1,11 +1,14 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -21,7 +24,7 @@ import (
 )
 
 func newKeyConfirmCommand() *cobra.Command {
-	cmd := &cobra.Command{
+	cmd := forGood(&cobra.Command{
 		Use: "confirm --authority DIR (--plan FILE | --first-round N --restore ID) --out FILE", Args: cobra.NoArgs,
 		Short: "As the authority, let a restore or a recovery go on, under the newest key",
 		Long: "As the authority, let a restore or a recovery go on. Either can lose the orders that expelled a\n" +
@@ -31,7 +34,7 @@ func newKeyConfirmCommand() *cobra.Command {
 			"its plan, for a permit, and then with the numbers in 'sealedsum status'.",
 		Example: "  sealedsum key confirm --authority authority --plan plan.json --out confirmation.json\n" +
 			"  sealedsum key confirm --authority authority --first-round 5000 --restore 421950097 --out ok.json",
-	}
+	})
 	dir := cmd.Flags().String("authority", "", "the authority `folder` that 'deal' wrote")
 	plan := cmd.Flags().String("plan", "", "the `file` that 'sealedsum restore --out' or 'sealedsum recover --out' wrote")
 	first := cmd.Flags().Uint64("first-round", 0, "the first round, from 'sealedsum status'")
@@ -43,16 +46,22 @@ func newKeyConfirmCommand() *cobra.Command {
 	cmd.MarkFlagsMutuallyExclusive("plan", "first-round")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		var c *confirmationFile
+		var effects []string
 		if cmd.Flags().Changed("plan") {
-			asked, unread := readPlan(*plan)
-			if unread != nil {
-				return unread
+			var asked policy.RestorePlan
+			asked, effects, err = showPlan(cmd, *dir, *plan)
+			if err != nil {
+				return err
 			}
 			if asked.RecoverWith != 0 {
 				return permitRecovery(cmd, *dir, asked, *out)
 			}
 			c, err = confirmPlan(*dir, asked)
 		} else {
+			effects = []string{fmt.Sprintf("Every unpublished round before %d is given up.", *first)}
+			if err := goAhead(cmd, effects...); err != nil {
+				return err
+			}
 			c, err = confirmKey(*dir, round.Number(*first), round.RestoreID(*id))
 		}
 		if err == nil {
@@ -61,9 +70,9 @@ func newKeyConfirmCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		result := map[string]any{"file": *out, "key": c.Key, "first_round": c.FirstRound}
+		result := map[string]any{"file": *out, "key": c.Key, "first_round": c.FirstRound, "effects": effects}
 		return printResult(cmd, result, func(w io.Writer) {
-			for _, note := range c.ofUnpublishedKey() {
+			for _, note := range append(effects, c.ofUnpublishedKey()...) {
 				fmt.Fprintln(w, note)
 			}
 			fmt.Fprintf(w, "The rounds may go on from %d, under key %s.\nSend %s to the operator, who gives it as "+
@@ -71,6 +80,50 @@ func newKeyConfirmCommand() *cobra.Command {
 		})
 	}
 	return alone(cmd, "authority")
+}
+
+// showPlan asks whether the authority approves all that a plan would do, since it stands in for a second operator.
+func showPlan(cmd *cobra.Command, authorityDir, file string) (plan policy.RestorePlan, effects []string, err error) {
+	plan, err = readPlan(file)
+	if err != nil {
+		return plan, nil, err
+	}
+	d, err := dealer.Open(authorityDir)
+	if err != nil {
+		return plan, nil, err
+	}
+	operator, out, err := d.OnOperatorsWord(plan)
+	if err != nil {
+		return plan, nil, err
+	}
+	say := func(format string, args ...any) {
+		effects = append(effects, policy.OneLine(fmt.Sprintf(format, args...)))
+	}
+	if plan.RecoverWith != 0 {
+		say("%s asks to give up every unpublished round before %d.", operator, plan.RecoverWith)
+	} else {
+		var names []string
+		for _, f := range plan.Founders {
+			names = append(names, string(f.Name))
+		}
+		say("%s asks to restore a backup onto %s.", operator, strings.Join(names, ", "))
+	}
+	for _, model := range slices.Sorted(maps.Keys(plan.Latest)) {
+		say("LOST: any round of model %s after round %d.", cmp.Or(model, policy.FirstModel), plan.Latest[model])
+	}
+	for _, model := range plan.LostModels {
+		say("LOST: model %s.", model)
+	}
+	if plan.DespiteLostRounds {
+		say("It goes on even from a round that an earlier restore gave up.")
+	}
+	for _, r := range out {
+		say("REVOKED for good, on that operator's word and yours, since you have not struck it off: %s.", r)
+	}
+	for _, r := range plan.Shunned {
+		say("Revoked for good, once a second operator agrees: %s.", r)
+	}
+	return plan, effects, goAhead(cmd, effects...)
 }
 
 // confirmationFile is what the authority sends to an operator.

@@ -17,6 +17,8 @@ import (
 	"github.com/sealedsum/sealedsum/internal/admin/backup"
 	"github.com/sealedsum/sealedsum/internal/admin/dealer"
 	"github.com/sealedsum/sealedsum/internal/admin/operate"
+	"github.com/sealedsum/sealedsum/internal/admin/restore"
+	"github.com/sealedsum/sealedsum/internal/admin/restore/intent"
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
@@ -93,7 +95,7 @@ type restoration struct {
 	backup backup.Whole
 	ledger *policy.Snapshot // the first model's, in the backup
 	known  seen
-	lost   []lostOrder
+	lost   []intent.Order
 
 	verdict backup.Verdict
 	// others names the backups at the same place that the operator may prefer.
@@ -186,7 +188,7 @@ func (r *restoration) laterKeys() (later []round.KeyID) {
 	published, _ := kit.PublishedKey(r.dir) // Without that note, the orders still say it.
 	var known []round.KeyID
 	for _, o := range r.lost {
-		known = append(known, keyOfOrder(o.Order))
+		known = append(known, intent.KeyOf(o.Order))
 	}
 	for _, key := range append(known, published) {
 		isSaved := key == r.ledger.BaseKey() || namesKey(r.backup[0].Orders, key)
@@ -200,19 +202,25 @@ func (r *restoration) laterKeys() (later []round.KeyID) {
 func (r *restoration) writePlan(ctx context.Context, out string, gone, revoke []string) error {
 	nodes := operate.TakeSurvey(ctx, r.first, r.known.Nodes)
 	printSurvey(r.cmd.ErrOrStderr(), nodes)
+	var shunned []round.Revocation
 	for _, name := range revoke {
 		i := slices.Index(nodes.Names(), name)
 		if i < 0 {
 			return nodes.CheckGone([]string{name})
 		}
 		nodes = slices.Delete(nodes, i, i+1)
-		r.known.Revoked = append(r.known.Revoked, round.RevocationOfNode(round.NodeName(name)))
+		shunned = append(shunned, round.RevocationOfNode(round.NodeName(name)))
 	}
 	founders, err := nodes.Founders(gone)
 	if err != nil {
 		return err
 	}
 	plan := r.plan(founders)
+	if out := policy.SetOf(plan.Out); out.Has(round.ActingAlone) {
+		plan.Shunned = slices.DeleteFunc(shunned, out.Has)
+	} else {
+		plan.Out = policy.SetOf(plan.Out, shunned).Sorted()
+	}
 	w := &policy.Warrant{Plan: plan}
 	effects := append(r.effects(w), leftOut(w, r.known.Nodes)...)
 	if isDryRun(r.cmd) {
@@ -251,8 +259,16 @@ func (r *restoration) effects(w *policy.Warrant) []string {
 	for _, out := range r.ledger.Admitted(w.Out()) {
 		effects = append(effects, fmt.Sprintf("Revoked from the start: %s.", out))
 	}
+	for _, out := range slices.DeleteFunc(slices.Clone(w.Plan.Shunned), policy.SetOf(w.Out()).Has) {
+		effects = append(effects, fmt.Sprintf("Revoked for good, once a second operator agrees: %s.", out))
+	}
 	for _, o := range r.lost {
 		effects = append(effects, fmt.Sprintf("Given after the backup: %s.", o))
+	}
+	for _, state := range r.meant(w) {
+		if state.Base != 0 {
+			effects = append(effects, fmt.Sprintf("So the restore will %s.", state.RevertOrder()))
+		}
 	}
 	return effects
 }
@@ -260,7 +276,7 @@ func (r *restoration) effects(w *policy.Warrant) []string {
 // leftOut names those of some nodes that are neither restored nor revoked.
 func leftOut(w *policy.Warrant, known []round.Address) []string {
 	var names []string
-	restored, out := round.Head{Nodes: w.Plan.Nodes()}, policy.SetOf(w.Out())
+	restored, out := round.Head{Nodes: w.Plan.Nodes()}, policy.SetOf(w.OutBeforeResuming())
 	for _, node := range known {
 		if _, isIn := restored.Node(node.Name); !isIn && !out.Has(round.RevocationOfNode(node.Name)) {
 			names = append(names, string(node.Name))
@@ -300,14 +316,19 @@ func (r *restoration) carryOut(ctx context.Context, file string) error {
 		return err
 	}
 	c.LearnRevocations(ctx) // They say whether an order takes two operators.
+	shunning := revokeShunned(ctx, c, w)
+	if !goesOn(shunning) {
+		return fmt.Errorf("the cluster is restored, and waits: %w. See to that, and run this again", shunning)
+	}
 	orders, err := r.bringUpToDate(ctx, c, confirmed)
+	err = errors.Join(err, shunning)
 	if err != nil {
-		orders.print(r.cmd.ErrOrStderr())
+		orders.Print(r.cmd.ErrOrStderr())
 		return failedResult{fmt.Errorf("the cluster is restored, and waits: %w. See to that, and run this again. To go "+
 			"on without those orders, run 'sealedsum round resume --confirmation %s'", err, file), unfinished{orders}}
 	}
 	if _, err := resumeAll(ctx, r.cmd, c, confirmed); err != nil {
-		orders.print(r.cmd.ErrOrStderr())
+		orders.Print(r.cmd.ErrOrStderr())
 		err = fmt.Errorf("the cluster is restored, and waits for 'sealedsum round resume': %w", err)
 		return failedResult{err, unfinished{orders}}
 	}
@@ -315,14 +336,23 @@ func (r *restoration) carryOut(ctx context.Context, file string) error {
 	markApproved(r.cmd)
 	result := map[string]any{"ok": true, "first_round": w.FirstRound, "orders": orders, "lacks": r.verdict.Lacks}
 	return printResult(r.cmd, result, func(out io.Writer) {
-		orders.print(out)
+		orders.Print(out)
 		fmt.Fprintf(out, "The cluster is restored, and every model goes on from round %d.\n", w.FirstRound)
 	})
 }
 
+// revokeShunned takes two operators. Such a node may have joined since, or may run on in the old cluster.
+func revokeShunned(ctx context.Context, c *remote.Cluster, w *policy.Warrant) (all error) {
+	for _, out := range w.Plan.Shunned {
+		_, err := operate.Revoke(ctx, c, out)
+		all = errors.Join(all, err)
+	}
+	return all
+}
+
 // unfinished goes with the error of a restore that has not resumed.
 type unfinished struct {
-	Orders repetition `json:"orders"`
+	Orders restore.Report `json:"orders"`
 }
 
 func (r *restoration) checkWhole() error {
@@ -336,11 +366,11 @@ func (r *restoration) checkWarrant(w *policy.Warrant) error {
 	if err := w.Verify(r.first.Credentials()); err != nil {
 		return err
 	}
-	out := policy.SetOf(w.Out())
+	out := policy.SetOf(w.OutBeforeResuming())
 	switch {
 	case w.Plan.Backup != r.backup.Hash():
 		return errors.New("the plan was made with another backup: name that one, or make a new plan")
-	case len(policy.SetOf(w.Out(), r.known.Revoked)) > len(out):
+	case len(policy.SetOf(w.OutBeforeResuming(), r.known.Revoked)) > len(out):
 		return errors.New("your kit knows of a revocation that the plan lacks: make a new plan or, " +
 			"if the nodes have the backup already, run 'sealedsum round resume'")
 	}
@@ -354,38 +384,32 @@ func (r *restoration) refound(
 	return operate.Refound(ctx, first, r.backup, w, former, func(why string) { r.cmd.PrintErrln("Waiting for", why) })
 }
 
-// bringUpToDate repeats the lost orders, with the authority's newest key at its place among them.
+// bringUpToDate makes the state that the operators last meant, with the authority's newest key.
 // It fails if anything is left that the first round needs.
 func (r *restoration) bringUpToDate(
 	ctx context.Context, c *remote.Cluster, confirmed *confirmationFile,
-) (repetition, error) {
+) (restore.Report, error) {
+	meant := r.meant(confirmed.Warrant)
+	maker := restore.Maker{First: c, FirstRound: confirmed.Warrant.FirstRound, Key: r.ledger.BaseKey()}
 	if confirmed.Rotation != nil {
-		// The key was planned for these. The second pass tries again any that is refused here.
-		before := ordersUpToKey(r.lost, confirmed.Key)
-		done := repeater{first: c, warrant: confirmed.Warrant, key: r.ledger.BaseKey()}.repeat(ctx, before)
+		done := maker.PrepareForKey(ctx, meant, r.lost, confirmed.Key)
 		if r.isOlderThanBackup(ctx, c, confirmed) { // The nodes take its key once they have the newer letters.
 			r.publishLetters(ctx, c, confirmed.Permit)
 		}
 		if _, err := publishBundle(ctx, r.cmd, c, confirmed.Rotation); operate.OnlyProposed(err) != nil {
-			return done, errors.Join(done.proposed, err)
+			return done, errors.Join(done.Proposed, err)
 		} else if err != nil {
-			for _, o := range r.lost {
-				if !slices.Contains(before, o) {
-					done.leave(o, "it needs the newest key", true)
-				}
+			for _, state := range meant {
+				done.AwaitKey(state, r.lost, confirmed.Key)
 			}
 			return done, fmt.Errorf("it lacks the authority's newest key: %w", err)
 		}
 	}
 	r.publishLetters(ctx, c, confirmed.Permit)
-	done := repeater{first: c, warrant: confirmed.Warrant, key: confirmed.Key}.repeat(ctx, r.lost)
-	if err := done.awaitOthersProposals(ctx, c, confirmed.Confirmation); err != nil {
-		return done, err
-	}
-	if done.Awaited != nil {
-		return done, fmt.Errorf("you must %s", strings.Join(done.Awaited, "; and "))
-	}
-	return done, done.proposed
+	maker.Key = confirmed.Key
+	done := maker.Make(ctx, meant)
+	err := maker.AwaitOthers(ctx, meant, policy.Instruction{Resume: true, Confirmation: confirmed.Confirmation}, &done)
+	return done, cmp.Or(err, done.Err())
 }
 
 // isOlderThanBackup reports whether a renewal was published, before the backup, while the lost key's file waited.

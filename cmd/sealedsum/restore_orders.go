@@ -6,13 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 
 	"github.com/sealedsum/sealedsum/internal/admin/backup"
+	"github.com/sealedsum/sealedsum/internal/admin/restore/intent"
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/shared/durable"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
@@ -71,7 +70,7 @@ func noteOrders(ctx context.Context, path string, c *remote.Cluster, ledger *pol
 		return nil
 	}
 	for _, signed := range chain {
-		if outlastsRounds(signed.Peek()) {
+		if intent.OutlastsRounds(signed.Peek()) {
 			now.Texts = append(now.Texts, signed.Text)
 		}
 	}
@@ -79,42 +78,8 @@ func noteOrders(ctx context.Context, path string, c *remote.Cluster, ledger *pol
 	return cmp.Or(durable.MkdirAll(filepath.Dir(path), 0o700), durable.WriteFile(path, data, 0o600))
 }
 
-// outlastsRounds leaves out revocations too, which the authority's warrant brings back.
-func outlastsRounds(o *policy.Order) bool {
-	return o.Amend != nil || o.Cap != nil || o.Terms != nil || o.AddModel != nil || o.Reshape != nil ||
-		o.RemoveModel != "" || o.Revert != 0 || o.Pin != nil || o.Unpin != 0
-}
-
-// keyOfOrder returns the key in the banks' kits that an order moves its model to or keeps it under, or zero.
-func keyOfOrder(o *policy.Order) (key round.KeyID) {
-	if o.Amend != nil && o.Amend.Key != nil {
-		return o.Amend.Key.ID
-	} else if o.Reshape != nil {
-		return o.Reshape.BaseKey
-	}
-	return key
-}
-
-// lostOrder is one that the kit has seen, and that a backup lacks.
-type lostOrder struct {
-	model string
-	*policy.Order
-	// isAgreed marks the second proposal of some terms, with which they came into force.
-	isAgreed bool
-	// isImplied marks the change of the quorum that came with the terms before it. See withQuorums.
-	isImplied bool
-}
-
-func (o lostOrder) String() string {
-	what, _, _ := strings.Cut(o.Order.String(), " from round ")
-	if o.model != "" {
-		what += ", in model " + o.model
-	}
-	return what
-}
-
 // lostOrders lists them by model, each in its sequence. It leaves out the models that have been removed.
-func lostOrders(stateDir string, whole backup.Whole, models []string) (lost []lostOrder, err error) {
+func lostOrders(stateDir string, whole backup.Whole, models []string) (lost []intent.Order, err error) {
 	founding, err := foundingAfter(stateDir, whole[0])
 	if err != nil {
 		return nil, err
@@ -142,38 +107,32 @@ func lostOrders(stateDir string, whole backup.Whole, models []string) (lost []lo
 	cameAndWent := func(name string) bool {
 		return slices.Contains(removed, name) && !slices.Contains(whole[0].Ledger.Models, name)
 	}
-	return slices.DeleteFunc(lost, func(o lostOrder) bool {
+	return slices.DeleteFunc(lost, func(o intent.Order) bool {
 		return cameAndWent(o.RemoveModel) || o.AddModel != nil && cameAndWent(o.AddModel.Name)
 	}), nil
 }
 
-func (kept seenOrders) notIn(saved *backup.Index, model string) (lost []lostOrder) {
-	chain, terms := saved.Orders, saved.Ledger.Terms
-	if kept.ResumedAt < resumedAt(chain) {
+func (kept seenOrders) notIn(saved *backup.Index, model string) []intent.Order {
+	if kept.ResumedAt < resumedAt(saved.Orders) {
 		return nil // The kit has not been used since an earlier restore.
 	}
-	proposals := map[string]round.Terms{} // by operator
-	for _, text := range kept.Texts {
-		o := lostOrder{model: model, Order: (&policy.SignedOrder{Text: text}).Peek()}
-		isLost := o.Sequence() > uint64(len(chain)) || chain[o.Sequence()-1].Text != text
-		if o.Terms != nil {
-			delete(proposals, o.Operator)
+	return intent.Lost(model, kept.Texts, saved.Orders, saved.Ledger.Terms)
+}
+
+// meant returns the state that each model is to have, if it has lost any order.
+func (r *restoration) meant(w *policy.Warrant) (states []intent.State) {
+	for lost := r.lost; len(lost) > 0; {
+		model, saved := lost[0].Model, new(policy.Snapshot)
+		count := slices.IndexFunc(lost, func(o intent.Order) bool { return o.Model != model })
+		if count < 0 {
+			count = len(lost)
 		}
-		if o.Terms != nil && (!isLost || *o.Terms != terms) { // To propose the present terms only withdraws a proposal.
-			o.isAgreed = slices.Contains(slices.Collect(maps.Values(proposals)), *o.Terms)
-			proposals[o.Operator] = *o.Terms
+		if i := slices.IndexFunc(r.backup, func(e *backup.Export) bool { return e.Model == model }); i >= 0 {
+			saved = r.backup[i].Ledger
 		}
-		if o.isAgreed {
-			clear(proposals)
-		}
-		if o.isAgreed && isLost {
-			terms = *o.Terms
-		}
-		if isLost {
-			lost = append(lost, o)
-		}
+		states, lost = append(states, intent.Meant(model, saved, lost[:count], policy.SetOf(w.Out()))), lost[count:]
 	}
-	return lost
+	return states
 }
 
 // foundingAfter returns the founding under which the kit has noted what followed a backup. A backup that names none
@@ -184,7 +143,7 @@ func foundingAfter(stateDir string, first *backup.Export) (uint64, error) {
 		return founding, nil
 	}
 	all, err := readAllSeen(stateDir)
-	contradicts := func(o lostOrder) bool { return o.Sequence() <= uint64(len(first.Orders)) }
+	contradicts := func(o intent.Order) bool { return o.Sequence() <= uint64(len(first.Orders)) }
 	for other, s := range all {
 		kept, err := readSeenOrders(seenOrdersFile(stateDir, other, ""))
 		if err != nil {

@@ -16,6 +16,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/admin/dealer"
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
 	"github.com/sealedsum/sealedsum/internal/admin/operate"
+	"github.com/sealedsum/sealedsum/internal/admin/restore"
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
@@ -66,7 +67,9 @@ func (r *restoration) rehearse(ctx context.Context, genesisDir string) error {
 	}
 	second := remote.New(other, nil)
 	second.Patience = first.Patience
-	orders := repeater{first, w, w.Plan.Key, w.Plan.LaterKeys != nil, second}.repeat(ctx, r.lost)
+	orders := restore.Maker{
+		First: first, FirstRound: w.FirstRound, Key: w.Plan.Key, LacksNewerKey: w.Plan.LaterKeys != nil, Second: second,
+	}.Make(ctx, r.meant(w))
 	err = inEveryModel(ctx, first, func(c *remote.Cluster) error {
 		// A key that was published during the backup is in only some models, and only the real authority has its file.
 		its, err := operate.Snapshot(ctx, c)
@@ -78,20 +81,20 @@ func (r *restoration) rehearse(ctx context.Context, genesisDir string) error {
 		if err != nil {
 			return err
 		}
-		return withSecond(ctx, c, second, func(c *remote.Cluster) error {
+		return restore.WithSecond(ctx, c, second, func(c *remote.Cluster) error {
 			_, err := operate.Resume(ctx, c, confirmation)
 			return err
 		})
 	})
-	if orders.refused != nil {
-		err = fmt.Errorf("a restore would wait, since it cannot %s", strings.Join(orders.refused, "; or "))
+	if orders.Refused != nil {
+		err = fmt.Errorf("a restore would wait, since it cannot %s", strings.Join(orders.Refused, "; or "))
 	}
 	if err == nil && r.verdict.Lacks != nil {
 		r.cmd.PrintErrf("The rehearsal's nodes served %d retained rounds whole, and resumed.\n", audited)
 		err = r.checkWhole()
 	}
 	if err != nil {
-		orders.print(r.cmd.ErrOrStderr())
+		orders.Print(r.cmd.ErrOrStderr())
 		return failedResult{err, unfinished{orders}}
 	}
 	took := time.Since(began)
@@ -100,7 +103,7 @@ func (r *restoration) rehearse(ctx context.Context, genesisDir string) error {
 	}
 	return printResult(r.cmd, result, func(out io.Writer) {
 		fmt.Fprintln(out, strings.Join(r.effects(w), "\n"))
-		orders.print(out)
+		orders.Print(out)
 		fmt.Fprintf(out, "\nThe rehearsal has passed, in %s: its nodes served %d retained rounds whole, and resumed with "+
 			"round %d. They are gone again, and nothing real has changed.\n", took.Round(time.Second), audited, w.FirstRound)
 	})

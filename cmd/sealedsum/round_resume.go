@@ -12,6 +12,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/sealedsum/sealedsum/internal/admin/operate"
+	"github.com/sealedsum/sealedsum/internal/admin/restore"
+	"github.com/sealedsum/sealedsum/internal/admin/restore/intent"
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
@@ -140,8 +142,8 @@ func resume(
 	return outcome, nil
 }
 
-// restore is a cluster that was restored or overridden, and what the operator's kit knows from before.
-type restore struct {
+// restored is a cluster that was restored or overridden, and what the operator's kit knows from before.
+type restored struct {
 	cmd          *cobra.Command
 	first, model *remote.Cluster
 	ledger       *policy.Snapshot // the first model's
@@ -149,8 +151,8 @@ type restore struct {
 	isResumed    bool // is true if the command only repeats one that has worked
 }
 
-func readRestore(ctx context.Context, cmd *cobra.Command, c *remote.Cluster, n round.Number) (r restore, err error) {
-	r = restore{cmd: cmd, first: cmp.Or(c.First, c), model: c}
+func readRestore(ctx context.Context, cmd *cobra.Command, c *remote.Cluster, n round.Number) (r restored, err error) {
+	r = restored{cmd: cmd, first: cmp.Or(c.First, c), model: c}
 	r.ledger, err = operate.Restored(ctx, r.first, n)
 	if err != nil {
 		return r, err
@@ -174,7 +176,7 @@ func indexOfResume(orders []*policy.SignedOrder, n round.Number) int {
 }
 
 // checkFirstRound refuses a number that the kit knows another cluster to have used, or to have been resumed with.
-func (r restore) checkFirstRound(lost lostRounds) error {
+func (r restored) checkFirstRound(lost lostRounds) error {
 	used := max(r.seen.Newest[r.model.Model()], lost.lastResumedWith())
 	if r.isResumed || used < r.ledger.Head.RestoredAt {
 		return nil
@@ -185,9 +187,14 @@ func (r restore) checkFirstRound(lost lostRounds) error {
 }
 
 // prepare makes sure that the cluster is the only one, and that nobody is back in it who was put out.
-func (r restore) prepare(ctx context.Context, confirmed *confirmationFile) error {
+func (r restored) prepare(ctx context.Context, confirmed *confirmationFile) error {
 	if r.isResumed {
 		return nil
+	}
+	if confirmed.Warrant != nil {
+		if err := revokeShunned(ctx, r.first, confirmed.Warrant); err != nil {
+			return err
+		}
 	}
 	// The revocations come first, since a revoked node that still runs must not be able to hold a restore up.
 	out := r.seen.with(seen{Revoked: confirmed.StruckOff}).Revoked
@@ -204,14 +211,14 @@ func (r restore) prepare(ctx context.Context, confirmed *confirmationFile) error
 }
 
 // checkNoOrderFrom fails if operators who have just been revoked again gave orders while the restore had let them in.
-func (r restore) checkNoOrderFrom(ctx context.Context, revoked []round.Revocation, out round.Revocations) error {
+func (r restored) checkNoOrderFrom(ctx context.Context, revoked []round.Revocation, out round.Revocations) error {
 	var theirs []string
 	err := inEveryModel(ctx, r.first, func(c *remote.Cluster) error {
-		_, given, err := ordersSince(ctx, r.first, c.Model(), r.ledger.Head.RestoredAt)
+		_, given, err := restore.OrdersSince(ctx, r.first, c.Model(), r.ledger.Head.RestoredAt)
 		for _, signed := range given {
 			o, by, err := signed.Open(c.Credentials(), nil)
 			if err == nil && policy.SetOf(revoked).Bars(by) && (o.Revoke == nil || !out.Has(*o.Revoke)) {
-				theirs = append(theirs, fmt.Sprintf("%s: %s", by.Name, lostOrder{model: c.Model(), Order: o}))
+				theirs = append(theirs, fmt.Sprintf("%s: %s", by.Name, intent.Order{Model: c.Model(), Order: o}))
 			}
 		}
 		return err
@@ -224,7 +231,7 @@ func (r restore) checkNoOrderFrom(ctx context.Context, revoked []round.Revocatio
 		strings.Join(theirs, "; "))
 }
 
-func (r restore) revokeAgain(ctx context.Context, out []round.Revocation) error {
+func (r restored) revokeAgain(ctx context.Context, out []round.Revocation) error {
 	given, err := operate.RevokeAgain(ctx, r.first, r.ledger, out)
 	for _, revocation := range given {
 		r.cmd.PrintErrf("Revoked %s again, since the restore had let it back in.\n", revocation)
@@ -275,7 +282,7 @@ func checkPublishedKey(ctx context.Context, c *remote.Cluster, dir string) error
 func namesKey(orders []*policy.SignedOrder, key round.KeyID) bool {
 	return slices.ContainsFunc(orders, func(signed *policy.SignedOrder) bool {
 		o := signed.Peek()
-		return keyOfOrder(o) == key || slices.Contains(o.BarKeys, key)
+		return intent.KeyOf(o) == key || slices.Contains(o.BarKeys, key)
 	})
 }
 

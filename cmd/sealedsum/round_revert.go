@@ -16,7 +16,7 @@ import (
 
 func newRoundRevertCommand() *cobra.Command {
 	cmd := forGood(&cobra.Command{
-		Use: "revert --kit KIT --to R", Args: cobra.NoArgs,
+		Use: "revert --kit KIT --to R [--discard N]", Args: cobra.NoArgs,
 		Short: "Have all banks train from an earlier round's result",
 		Long: "Have all banks train from an earlier round's result.\n\n" +
 			"The round under way is abandoned, and the next one takes only updates that were trained from round R.\n" +
@@ -24,16 +24,23 @@ func newRoundRevertCommand() *cobra.Command {
 		Example: "  sealedsum round revert --kit olga --to 5",
 	})
 	to := cmd.Flags().Uint64("to", 0, "the last good `round`")
+	bad := cmd.Flags().Uint64("discard", 0, "a bad `round` since the last revert; needed if that was to round R too")
 	require(cmd, "to")
 	return clusterCommand(cmd, func(ctx context.Context, c *remote.Cluster, _ []string) error {
-		what, err := operate.Reversion(ctx, c, round.Number(*to))
+		workOut := func() (policy.Instruction, error) {
+			if err := operate.CheckIsNoRepeat(ctx, c, round.Number(*to), round.Number(*bad)); err != nil {
+				return policy.Instruction{}, err
+			}
+			return operate.Reversion(ctx, c, round.Number(*to))
+		}
+		what, err := workOut()
 		if err != nil {
 			return err
 		}
 		if err := preview(cmd, c, what, ofReverting(what.Revert)); err != nil {
 			return err
 		}
-		outcome, err := operate.Order(ctx, c, what)
+		outcome, err := operate.OrderAfresh(ctx, c, workOut) // Another operator may revert while this one is asked.
 		if err != nil {
 			return err
 		}
@@ -51,7 +58,7 @@ func newRoundRevertCommand() *cobra.Command {
 func ofReverting(to round.Number) consequence {
 	return func(now situation) (effects []string) {
 		latest := now.ledger.Head.Latest
-		if to == now.ledger.Reverts.BaseAfter(latest) {
+		if to == now.ledger.Reverts.BaseAfter(latest) && latest >= now.ledger.Head.RestoredAt {
 			return nil
 		}
 		if to < latest {

@@ -96,6 +96,22 @@ func (d *Dealer) Permit(plan policy.RestorePlan) (p Permit, err error) {
 	return p, cmp.Or(d.notePermitted(by.Name, p.Warrant), p.Warrant.Sign(d.authority))
 }
 
+// OnOperatorsWord checks who has signed a plan. It returns that operator, and those whom a permit would put out for
+// good although the authority has not struck them off.
+func (d *Dealer) OnOperatorsWord(plan policy.RestorePlan) (operator string, out []round.Revocation, err error) {
+	v, err := d.authority.Credentials(identity.Subject{Role: identity.Operator, Name: DefaultOperator})
+	if err == nil {
+		err = checkPlan(plan, v, d.revocations())
+	}
+	federation, unread := kit.ReadFederation(d.dir)
+	if err = cmp.Or(err, unread); err != nil {
+		return "", nil, err
+	}
+	by, _ := plan.Signer(v) // checkPlan has verified it.
+	known := policy.SetOf(d.revocations(), policy.RevokedAtFounding(federation.TwoOperators).Sorted())
+	return by.Name, slices.DeleteFunc(policy.SetOf(plan.Out).Sorted(), known.Has), nil
+}
+
 // PermitRecovery answers the plan of a recovery that gives up rounds. Its resume needs a confirmation too, since only
 // then has the ledger the id that tells it from any other.
 func (d *Dealer) PermitRecovery(plan policy.RestorePlan) (*policy.Warrant, error) {

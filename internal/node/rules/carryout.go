@@ -35,7 +35,7 @@ func (s *State) CarryOut(signed *policy.SignedOrder, now time.Time, h Handover) 
 		return nil, err
 	}
 	// This comes last, so that the first operator hears of any other refusal before it proposes.
-	if err := s.CheckApprovalAt(o, now); err != nil {
+	if err := s.CheckApprovalAt(o, now, s.RestoredAt); err != nil {
 		return nil, err
 	}
 	c.Orders, c.FirstOrder = []*policy.SignedOrder{signed}, o.Sequence()

@@ -46,7 +46,10 @@ func (s *State) withoutBanks(r *round.Round) *record.Manifest {
 		Federation: s.Genesis, Round: r.Number, Previous: r.Previous, PreviousManifest: r.PreviousManifest, Key: r.Key,
 		OpenedAt: r.OpenedAt, ClosedAt: r.ClosedAt, Quorum: r.Quorum, LargestPortion: r.LargestPortion,
 		Orders: s.PositionAt(orders), Notices: s.NoticesAt(orders), Shards: make([]round.Result, r.Shards()),
-		Shortcuts: r.Shortcuts, LowBits: r.LowBits, RevertedTo: s.RevertedTo(r),
+		Shortcuts: r.Shortcuts, LowBits: r.LowBits,
+	}
+	if base := s.RevertedTo(r); base != r.Previous {
+		m.RevertedTo = base
 	}
 	copy(m.Shards, r.Results)
 	m.Vouchers, _ = record.DecodeVouchers(r.Vouchers, m.Shards) // nobody accepts a manifest without them

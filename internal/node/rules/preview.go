@@ -20,5 +20,5 @@ func (s *State) Preview(what policy.Instruction, by identity.Identity, now time.
 	if change, err := s.changeFor(o, now, h); change == nil || err != nil {
 		return "", err
 	}
-	return o.String(), s.CheckApprovalAt(o, now)
+	return o.String(), s.CheckApprovalAt(o, now, s.RestoredAt)
 }

@@ -12,7 +12,7 @@ import (
 func describeBase(state *rules.State, status *api.Status) {
 	status.SetBase(state.Reverts)
 	status.Declined = state.Declines(status.BaseRound)
-	if status.BaseRound != state.Latest {
+	if state.Reverts.Between(state.Latest, state.Newest+1).To != 0 {
 		status.Warnings = append(status.Warnings,
 			fmt.Sprintf("The operators have reverted the model: banks train from round %d.", status.BaseRound))
 	} else if state.Latest < state.RestoredAt { // Banks may go on from a round that the restore has lost.
@@ -27,7 +27,7 @@ func describeBase(state *rules.State, status *api.Status) {
 // proposals has a sentence for each of the first few orders that wait for a second operator.
 func proposals(state *rules.State, now time.Time) (sentences []string) {
 	const mostShown = 8
-	for _, p := range state.StandingAt(now) {
+	for _, p := range state.StandingAt(now, state.RestoredAt) {
 		if len(sentences) < mostShown && p.Order.Peek().Propose != "" {
 			sentences = append(sentences, fmt.Sprintf("%s has proposed to %s. That takes effect if another operator "+
 				"gives the same command.", p.Operator.Name, p.Subject))

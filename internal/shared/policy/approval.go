@@ -5,6 +5,7 @@ package policy
 // order alone can check both signatures, and whoever has the chain also sees that the proposal still stood.
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -144,14 +145,33 @@ func (p *Policy) CheckApproval(o *Order) error {
 	return nil
 }
 
-// CheckApprovalAt is CheckApproval for a new order, whose own time is only its operator's word.
-func (p *Policy) CheckApprovalAt(o *Order, now time.Time) error {
-	timely := *o
+// CheckApprovalAt is CheckApproval for a new order, whose own time is only its operator's word, in a ledger that was
+// last restored or recovered with round restoredAt. It is stricter, since a chain may have orders from before its rules.
+func (p *Policy) CheckApprovalAt(o *Order, now time.Time, restoredAt round.Number) error {
+	timely, current := *o, *p
 	if now.After(o.Time) {
 		timely.Time = now
 	}
-	return p.CheckApproval(&timely)
+	timely.Permit = nil // It is only for the orders with which a restored ledger begins, and a warrant covers those.
+	current.Standing = p.StandingSince(restoredAt)
+	return cmp.Or(current.CheckApproval(&timely), p.checkTermsAreSeconded(o, restoredAt))
 }
+
+// filing says when a proposal was made.
+type filing struct {
+	sequence uint64
+	from     round.Number
+}
+
+func (o *Order) filing() filing { return filing{o.Sequence(), o.from()} }
+
+// isVoid reports whether a proposal is from before a restore or a recovery, which may have lost its withdrawal or its use.
+func (p *Policy) isVoid(f filing, restoredAt round.Number) bool {
+	return f.from < restoredAt || f.sequence <= p.resumedAfter
+}
+
+// isRenewedBy reports whether a restore may lie between a proposal and the order that repeats it.
+func (p *Policy) isRenewedBy(f filing, o *Order) bool { return p.isVoid(f, o.from()) }
 
 // Standing is a proposal that another operator may approve.
 type Standing struct {
@@ -159,14 +179,21 @@ type Standing struct {
 	Subject  string            `json:"subject"`
 	Time     time.Time         `json:"time"`
 	Order    *SignedOrder      `json:"order"`
+
+	filed filing
 }
 
 // HasLapsed reports whether it is too old.
 func (s Standing) HasLapsed(now time.Time) bool { return now.Sub(s.Time) > ProposalLife }
 
-// StandingAt returns the proposals that can still be approved.
-func (p *Policy) StandingAt(now time.Time) []Standing {
-	return slices.DeleteFunc(slices.Clone(p.Standing), func(s Standing) bool {
+// StandingSince returns the proposals that a restore or a recovery with some first round has not made void.
+func (p *Policy) StandingSince(restoredAt round.Number) []Standing {
+	return slices.DeleteFunc(slices.Clone(p.Standing), func(s Standing) bool { return p.isVoid(s.filed, restoredAt) })
+}
+
+// StandingAt returns those of them that can still be approved.
+func (p *Policy) StandingAt(now time.Time, restoredAt round.Number) []Standing {
+	return slices.DeleteFunc(p.StandingSince(restoredAt), func(s Standing) bool {
 		return s.HasLapsed(now) || p.Revoked.Bars(s.Operator)
 	})
 }
@@ -177,7 +204,8 @@ func (p *Policy) decideProposal(o *Order, by identity.Identity) (effect, error) 
 	}
 	// To repeat one renews it, but a retry must not lengthen the chain.
 	isRecent := func(s Standing) bool {
-		return s.Operator == by && s.Subject == o.Propose && o.Time.Sub(s.Time).Abs() < time.Hour
+		return s.Operator == by && s.Subject == o.Propose && o.Time.Sub(s.Time).Abs() < time.Hour &&
+			!p.isRenewedBy(s.filed, o)
 	}
 	if slices.ContainsFunc(p.Standing, isRecent) {
 		return nil, nil
@@ -217,5 +245,5 @@ func (p *Policy) noteProposals(o *Order, by identity.Identity, signed *SignedOrd
 		kept = append(kept, s)
 	}
 	slices.Reverse(kept)
-	p.Standing = append(kept, Standing{by, subject, o.Time, signed})
+	p.Standing = append(kept, Standing{by, subject, o.Time, signed, o.filing()})
 }

@@ -33,11 +33,11 @@ type Confirmation struct {
 	Signature  []byte   `json:"signature,omitempty"`
 }
 
-// Confirm adds to c that the last of some keys has replaced the others, and signs it.
+// Confirm adds to c that the last of some keys has replaced the others, and signs it as a [Warrant] is signed.
 func Confirm(a *identity.Authority, c Confirmation, keys ...round.KeyID) (_ *Confirmation, err error) {
 	last := len(keys) - 1
 	c.Key, c.Replaced = keys[last], keys[max(0, last-maxReplacedKeys):last]
-	c.Signature, err = a.Sign(purposeConfirmation, c.message())
+	c.Signature, err = a.AsFormer().Sign(purposeConfirmation, c.message())
 	return &c, err
 }
 

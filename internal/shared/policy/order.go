@@ -6,8 +6,10 @@ import (
 	"io"
 	"reflect"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
+	"unicode"
 
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
@@ -203,8 +205,24 @@ func (i Instruction) count() (set int) {
 	return set
 }
 
-// String says in words what the order does.
-func (o *Order) String() string {
+// OneLine escapes whatever could end a line, move the cursor or turn the text round. An operator's words then cannot
+// pass for a program's own.
+func OneLine(text string) string {
+	var line strings.Builder
+	for _, r := range text {
+		if unicode.IsGraphic(r) {
+			line.WriteRune(r)
+		} else {
+			line.WriteString(strings.Trim(strconv.QuoteRune(r), "'"))
+		}
+	}
+	return line.String()
+}
+
+// String says in one line what the order does.
+func (o *Order) String() string { return OneLine(o.words()) }
+
+func (o *Order) words() string {
 	switch {
 	case o.Propose != "":
 		return "propose to " + o.Propose

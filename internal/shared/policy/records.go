@@ -47,7 +47,7 @@ func (p *Policy) CheckReceipt(r *round.Round, receipt *record.Receipt) error {
 	return p.Revoked.CheckAt(by.Identity, func(at round.Moment) bool { return r.Number > at.Newest })
 }
 
-// RevertedTo returns the base of round r if a revert has made that another than the round before, and otherwise 0.
+// RevertedTo returns the only round from which updates for r may be trained, if a revert has named one, and otherwise 0.
 func (p *Policy) RevertedTo(r *round.Round) round.Number {
 	return p.Reverts.Between(r.Previous, r.Number).To
 }

@@ -38,7 +38,10 @@ type RestorePlan struct {
 	LaterKeys []round.KeyID `json:"later_keys,omitempty"`
 	// Out must be revoked from the restored ledger's first moment.
 	Out []round.Revocation `json:"out,omitempty"`
-	// Strangers are the banks among them that the backup has not even enrolled.
+	// Shunned are nodes that only this operator has asked to revoke, where that takes two. No round opens until the
+	// second has agreed.
+	Shunned []round.Revocation `json:"shunned,omitempty"`
+	// Strangers are the banks in Out that the backup has not even enrolled.
 	Strangers []round.Revocation `json:"strangers,omitempty"`
 	// Latest has each model's last round in the backup, and LostModels those that the kit has seen and the backup lacks.
 	Latest     map[string]round.Number `json:"latest,omitempty"`
@@ -100,8 +103,10 @@ func (w Warrant) message() []byte {
 	return text
 }
 
-// Sign signs the warrant.
+// Sign signs the warrant. While the authorities are being replaced it takes the former key, since a cluster that is
+// lost or stopped cannot bring anybody the new one.
 func (w *Warrant) Sign(a *identity.Authority) (err error) {
+	a = a.AsFormer()
 	if out := w.Out(); w.Plan.RecoverWith == 0 && slices.Contains(out, round.ActingAlone) {
 		w.Permits = map[string][]byte{}
 		for _, r := range out {
@@ -145,6 +150,11 @@ func (w *Warrant) CheckRecovery(own *identity.Credentials, first round.Number, n
 
 // Out lists everybody whom the operator's kit or the authority knows to be revoked.
 func (w *Warrant) Out() []round.Revocation { return SetOf(w.Plan.Out, w.StruckOff).Sorted() }
+
+// OutBeforeResuming adds those who must be revoked before a round opens.
+func (w *Warrant) OutBeforeResuming() []round.Revocation {
+	return SetOf(w.Out(), w.Plan.Shunned).Sorted()
+}
 
 // SetOf joins lists of revocations.
 func SetOf(lists ...[]round.Revocation) round.Revocations {

@@ -16,6 +16,9 @@ import (
 type Revert struct {
 	To   round.Number `json:"to"`
 	From round.Number `json:"from"`
+	// FollowsLoss is set if a restore or a recovery had lost rounds after the latest. Banks may still have those, so
+	// even a revert to the latest round then binds them. Only a [Policy] knows this.
+	FollowsLoss bool `json:"follows_loss,omitempty"`
 }
 
 // Reverts has those of a model, the oldest first.
@@ -25,24 +28,30 @@ type Reverts []Revert
 func RevertsIn(orders []*SignedOrder) (reverts Reverts) {
 	for _, signed := range orders {
 		if o := signed.Peek(); o.Revert != 0 {
-			reverts = append(reverts, Revert{o.Revert, o.from()})
+			reverts = append(reverts, Revert{To: o.Revert, From: o.from()})
 		}
 	}
 	return reverts
 }
 
-// Between returns the revert that decides the base of round n, which follows the published round previous.
-// It returns the zero value if that base is previous.
-func (all Reverts) Between(previous, n round.Number) Revert {
+// LastBetween returns the last revert that was given after round previous had published and before round n opened,
+// or the zero value.
+func (all Reverts) LastBetween(previous, n round.Number) Revert {
 	for _, r := range slices.Backward(all) {
 		if previous < r.From && r.From <= n {
-			if r.To >= previous { // It has undone the revert before it.
-				break
-			}
 			return r
 		}
 	}
 	return Revert{}
+}
+
+// Between returns the revert that decides the base of round n, which follows the published round previous.
+// It returns the zero value if the round follows previous as any other would.
+func (all Reverts) Between(previous, n round.Number) Revert {
+	if r := all.LastBetween(previous, n); r.To < previous || r.To == previous && r.FollowsLoss {
+		return r
+	}
+	return Revert{} // It has only undone the revert before it.
 }
 
 // BaseOf returns the round from which round n is trained, if it follows the published round previous.
@@ -92,15 +101,45 @@ func (p *Policy) decideRevert(o *Order) (effect, error) {
 	if p.Shape != nil && p.Shape.Plan.Summed {
 		return nil, ErrRevertsASum
 	}
-	if err := p.checkHasPublished(o.Revert, o.At); err != nil || o.Revert == p.Reverts.BaseAfter(o.At.Latest) {
+	if err := p.checkHasPublished(o.Revert, o.At); err != nil {
 		return nil, err
 	}
+	next := o.At.Latest + 1
+	lastGiven := p.Reverts.LastBetween(o.At.Latest, o.from()).From
+	if o.Revert == p.Reverts.BaseAfter(o.At.Latest) && !p.hasLostSince(max(next, lastGiven), o.At) {
+		return nil, nil
+	}
 	return func(p *Policy) {
-		p.Reverts = append(p.Reverts, Revert{o.Revert, o.from()})
+		p.Reverts = append(p.Reverts, Revert{o.Revert, o.from(), p.hasLostSince(next, o.At)})
 		if _, isGivenUp := p.Gaps.Of(o.At.Newest); o.GivesUp(o.At.Newest) && !isGivenUp {
 			p.giveUp(o.At.Newest, fmt.Sprintf("%s has reverted the model to round %d", o.Operator, o.Revert))
 		}
 	}, nil
+}
+
+// hasLostSince reports whether a restore or a recovery has lost a round from n on, where n is after the latest.
+// Until the order to resume, only the numbers show that: no order has given those rounds up, and a later one has opened.
+func (p *Policy) hasLostSince(n round.Number, at round.Moment) bool {
+	return n < p.ResumedAt || n < at.Newest && n <= p.Gaps.LastOutside(at.Newest-1)
+}
+
+// CheckIsNoRepeat refuses a revert to round to if the last revert was the same, and rounds have published since. The
+// command may only have been repeated, so it must name one of those rounds as bad, and that must still be in the model.
+func (all Reverts) CheckIsNoRepeat(to, bad, latest round.Number) error {
+	switch base := all.BaseAfter(latest); {
+	case base == to:
+		return nil
+	case bad != 0 && (bad <= to || bad > latest):
+		return refusal.New(refusal.BadRequest, "--discard takes a published round after round %d, and the latest is %d",
+			to, latest)
+	case bad != 0 && all.IsDiscarded(bad):
+		return refusal.New(refusal.BadRequest, "nothing was changed, since round %d is discarded already, and banks "+
+			"now train from round %d. If that is bad too, give --discard %[2]d", bad, base)
+	case bad == 0 && len(all) > 0 && all[len(all)-1].To == to:
+		return refusal.New(refusal.BadRequest, "nothing was changed, since the model has been reverted to round %d "+
+			"already, and banks have trained on from that to round %d. If that is bad too, add --discard %[2]d", to, base)
+	}
+	return nil
 }
 
 // ErrRevertsASum refuses a revert in a summed model.

@@ -15,6 +15,33 @@ import (
 type Proposal struct {
 	Operator identity.Identity `json:"operator"`
 	Terms    round.Terms       `json:"terms"`
+
+	filed filing
+}
+
+// ProposalsSince returns the proposals of terms that a restore or a recovery with some first round has not made void.
+func (p *Policy) ProposalsSince(restoredAt round.Number) []Proposal {
+	return slices.DeleteFunc(slices.Clone(p.Proposals), func(t Proposal) bool { return p.isVoid(t.filed, restoredAt) })
+}
+
+// seconds reports whether an order for new terms would bring them into force, together with a proposal.
+func (p *Policy) seconds(o *Order) func(Proposal) bool {
+	return func(other Proposal) bool {
+		return other.Operator.Name != o.Operator && other.Terms == *o.Terms &&
+			p.Revoked.CheckAt(other.Operator, round.AtAnyMoment) == nil
+	}
+}
+
+// checkTermsAreSeconded refuses an order that would bring terms into force only by a void proposal.
+func (p *Policy) checkTermsAreSeconded(o *Order, restoredAt round.Number) error {
+	if o.Terms == nil || slices.ContainsFunc(p.ProposalsSince(restoredAt), p.seconds(o)) {
+		return nil
+	}
+	if i := slices.IndexFunc(p.Proposals, p.seconds(o)); i >= 0 {
+		return refusal.New(refusal.BadRequest, "%s proposed those terms before the restore or the recovery, and may have "+
+			"withdrawn them since; it must propose them again, or withdraw them, before you do", p.Proposals[i].Operator.Name)
+	}
+	return nil
 }
 
 // decideTerms changes the terms when a second operator proposes what another has.
@@ -40,19 +67,19 @@ func (p *Policy) decideTerms(o *Order, by identity.Identity) (effect, error) {
 	if err := cmp.Or(terms.Check(), settings.check(p.active), proposed.checkWeights(settings, Member{})); err != nil {
 		return nil, refusal.New(refusal.BadRequest, "%v", err)
 	}
-	seconds := func(other Proposal) bool {
-		return other.Terms == terms && p.Revoked.CheckAt(other.Operator, round.AtAnyMoment) == nil
+	isRepeat := func(own Proposal) bool {
+		return own.Operator == by && own.Terms == terms && !p.isRenewedBy(own.filed, o)
 	}
 	switch {
-	case slices.ContainsFunc(others, seconds):
+	case slices.ContainsFunc(others, p.seconds(o)):
 		return func(p *Policy) {
 			p.Terms, p.Proposals = terms, nil
 			p.setSettings(settings, o.from())
 		}, nil
-	case slices.Contains(p.Proposals, Proposal{by, terms}):
+	case slices.ContainsFunc(p.Proposals, isRepeat):
 		return nil, nil
 	}
-	return func(p *Policy) { p.Proposals = append(others, Proposal{by, terms}) }, nil
+	return func(p *Policy) { p.Proposals = append(others, Proposal{by, terms, o.filing()}) }, nil
 }
 
 // CheckNoWait refuses a roster in which one bank's cap is too large a portion beside the lightest banks that make

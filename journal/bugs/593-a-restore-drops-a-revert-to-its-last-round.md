@@ -1,0 +1,15 @@
+# Bug 593: a restore drops a revert to the backup's last round
+
+Status: fixed.
+
+An independent tester of the operator's tools found it at 52238234. It is a wrong answer.
+
+**The steps.** The backup ends with round 3. Round 4 is poisoned, and the operators revert to round 3. After a restore, the command said that it had repeated the revert. Updates that were trained from round 4 still got receipts, and the new round named round 3 as its base. To give the revert by hand did nothing either.
+
+**The cause.** The policy took a revert to the latest round for one that changes nothing. After a restore it does change something, since banks may go on from a lost round.
+
+**The fix.** Such a revert is filed whenever rounds after the latest have been lost since the last one, and the next round then takes only updates from that base. The lost rounds are listed as discarded, so training loops drop what they trained on them. The order and the manifest keep their formats: a manifest still has no `reverted_to` if its base is the round before. `fetch --base` now asks for a base that a revert has named by its number. It had failed after a restore at a bank whose last fetch was that very round.
+
+**The test.** `TestRandomRestores`, and `TestRecovery/what-the-operators-last-meant`.
+
+**The cost.** A bank that runs 0.1.0 refuses the one round after such a revert, since it does not see that an operator has signed for it.
