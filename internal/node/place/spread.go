@@ -7,43 +7,21 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
-// Spread returns the placements with idle nodes in place of the replicas that share a zone, and the nodes that
-// have lost a shard. It is for a zone that has come back, whose nodes also get their part of the pieces.
+// Spread returns the placements with a node of another zone in place of a replica that shares its zone, wherever a
+// shard lacks a zone that works, and the nodes that have lost a shard. The newcomers also get their part of the pieces.
+// A shard loses one replica at most, and the other two stay.
 //
-// A shard loses one replica at most, and the other two stay. No node gets more than twice the mean number of
-// shards, so the first node of a zone to come back leaves some for the others.
-func Spread(h *round.Head, placements ...[]round.ReplicaSet) (_ [][]round.ReplicaSet, left []round.NodeName) {
-	return newSpreader(h, slices.Concat(placements...)).spreadAll(placements)
-}
-
-// SpreadRetired is Spread for a retired round. Those are most of a disk, and are in no hurry.
-// So while some nodes of a zone are still down, the others get only their own share.
-func SpreadRetired(h *round.Head, placements ...[]round.ReplicaSet) (_ [][]round.ReplicaSet, left []round.NodeName) {
-	sets := slices.Concat(placements...)
-	s, size := newSpreader(h, sets), map[string]int{}
-	staying := withoutVoters(slices.DeleteFunc(slices.Clone(h.Nodes), func(n round.Node) bool { return n.Draining }))
-	for _, n := range staying {
-		size[n.Zone]++
-	}
-	for _, n := range staying {
-		for _, name := range s.idle[n.Zone] {
-			if n.Down {
-				s.share[name] = min((len(sets)+size[n.Zone]-1)/size[n.Zone], s.mostShards)
-			}
-		}
-	}
-	return s.spreadAll(placements)
-}
-
-func (s *spreader) spreadAll(placements [][]round.ReplicaSet) (_ [][]round.ReplicaSet, left []round.NodeName) {
-	if len(s.idle) == 0 {
-		return placements, nil
-	}
+// A zone's nodes come back one by one, and a retired round is never dealt again. So while isReturning, the first
+// of them leave the others' shares, unless a shard is in one zone alone.
+func Spread(
+	h *round.Head, isReturning bool, placements ...[]round.ReplicaSet,
+) (_ [][]round.ReplicaSet, left []round.NodeName) {
+	s := newSpreader(h, slices.Concat(placements...), isReturning)
 	placements = slices.Clone(placements)
 	for p := range placements {
 		placements[p] = slices.Clone(placements[p])
 		for shard := range placements[p] {
-			if name, ok := s.spread(&placements[p][shard], p, len(placements)); ok && !slices.Contains(left, name) {
+			if name, ok := s.spread(placements[p], shard, p, len(placements)); ok && !slices.Contains(left, name) {
 				left = append(left, name)
 			}
 		}
@@ -53,39 +31,53 @@ func (s *spreader) spreadAll(placements [][]round.ReplicaSet) (_ [][]round.Repli
 
 type spreader struct {
 	head *round.Head
-	// idle has, by zone, the nodes that take work and had none. zones lists its keys.
-	idle  map[string][]round.NodeName
-	zones []string
+	// working has, by zone, the nodes that take work, and idle those of them that had none. zones lists its keys.
+	working, idle map[string][]round.NodeName
+	zones         []string
 	// shards counts each node's, and active those of which it takes pieces.
 	shards, active map[round.NodeName]int
-	mostShards     int
-	// share replaces mostShards for some nodes.
-	share map[round.NodeName]int
+	// share has the most shards for a node of a zone that is not all back.
+	share map[string]int
 }
 
-func newSpreader(h *round.Head, sets []round.ReplicaSet) *spreader {
+func newSpreader(h *round.Head, sets []round.ReplicaSet, isReturning bool) *spreader {
 	s := &spreader{
-		head: h, idle: map[string][]round.NodeName{}, shards: map[round.NodeName]int{}, active: map[round.NodeName]int{},
-		share: map[round.NodeName]int{},
-	}
-	if !slices.ContainsFunc(h.Nodes, func(n round.Node) bool { return n.Zone != h.Nodes[0].Zone }) {
-		return s
+		head: h, working: map[string][]round.NodeName{}, idle: map[string][]round.NodeName{},
+		shards: map[round.NodeName]int{}, active: map[round.NodeName]int{}, share: map[string]int{},
 	}
 	for _, replicas := range sets {
 		s.count(replicas, 1)
 	}
-	working := withoutVoters(slices.DeleteFunc(slices.Clone(h.Nodes), func(n round.Node) bool { return !n.TakesWork() }))
-	for _, n := range working {
-		if s.shards[n.Name] > 0 {
-			continue
+	staying := slices.DeleteFunc(slices.Clone(h.Nodes), func(n round.Node) bool { return n.Draining })
+	preferred, size := withoutVoters(staying), map[string]int{}
+	for _, n := range preferred {
+		size[n.Zone]++
+		s.offer(n)
+	}
+	for _, n := range preferred {
+		if isReturning && !n.TakesWork() {
+			s.share[n.Zone] = (len(sets) + size[n.Zone] - 1) / size[n.Zone]
 		}
-		if s.idle[n.Zone] == nil {
-			s.zones = append(s.zones, n.Zone)
+	}
+	for _, n := range staying {
+		if s.working[n.Zone] == nil { // Its voters are all that the zone has.
+			s.offer(n)
 		}
+	}
+	return s
+}
+
+func (s *spreader) offer(n round.Node) {
+	if !n.TakesWork() {
+		return
+	}
+	if s.working[n.Zone] == nil {
+		s.zones = append(s.zones, n.Zone)
+	}
+	s.working[n.Zone] = append(s.working[n.Zone], n.Name)
+	if s.shards[n.Name] == 0 {
 		s.idle[n.Zone] = append(s.idle[n.Zone], n.Name)
 	}
-	s.mostShards = 2*round.Replicas*len(sets)/max(len(working), 1) + 1
-	return s
 }
 
 func (s *spreader) count(replicas round.ReplicaSet, delta int) {
@@ -98,7 +90,8 @@ func (s *spreader) count(replicas round.ReplicaSet, delta int) {
 }
 
 // spread changes one shard of one of so many groups, if it should and can, and returns the node that has lost it.
-func (s *spreader) spread(replicas *round.ReplicaSet, group, groups int) (round.NodeName, bool) {
+func (s *spreader) spread(placement []round.ReplicaSet, shard, group, groups int) (round.NodeName, bool) {
+	replicas := &placement[shard]
 	zones := zonesOf(s.head, *replicas)
 	leaving := round.Replicas - 1
 	for leaving > 0 && !slices.Contains(zones[:leaving], zones[leaving]) {
@@ -107,17 +100,21 @@ func (s *spreader) spread(replicas *round.ReplicaSet, group, groups int) (round.
 	if leaving == 0 {
 		return "", false
 	}
+	isInOneZone := ZonesOf(s.head, *replicas) == 1
 	var candidates []round.NodeName
 	for _, zone := range s.zones {
-		// A node must follow each group that it serves, so each group has its own part of the idle ones.
-		if idle := s.idle[zone]; !slices.Contains(zones[:], zone) {
-			first := group * len(idle) / groups
-			candidates = append(candidates, idle[first:max((group+1)*len(idle)/groups, first+1)]...)
+		if slices.Contains(zones[:], zone) {
+			continue
+		}
+		for _, name := range s.candidatesIn(zone, placement, group, groups) {
+			if share := s.share[zone]; share == 0 || s.shards[name] < share || isInOneZone {
+				candidates = append(candidates, name)
+			}
 		}
 	}
-	candidates = slices.DeleteFunc(candidates, func(name round.NodeName) bool {
-		return s.shards[name] >= cmp.Or(s.share[name], s.mostShards)
-	})
+	if len(candidates) == 0 && isInOneZone {
+		candidates = s.slowNodesOutside(zones[0])
+	}
 	if len(candidates) == 0 {
 		return "", false
 	}
@@ -129,11 +126,52 @@ func (s *spreader) spread(replicas *round.ReplicaSet, group, groups int) (round.
 	if s.active[replicas[1]] > s.active[replicas[0]] {
 		busier = 1
 	}
-	if replicas.Standby() == newcomer && s.active[newcomer] < s.active[replicas[busier]] {
+	node, _ := s.head.Node(newcomer)
+	if replicas.Standby() == newcomer && node.TakesWork() && s.active[newcomer] < s.active[replicas[busier]] {
 		replicas.MakeStandby(busier)
 	}
 	s.count(*replicas, 1)
 	return name, true
+}
+
+// candidatesIn returns the nodes of a zone that a group should use. A node must follow each group that it serves,
+// so those are the group's own and its part of the idle ones, or else its part of them all.
+func (s *spreader) candidatesIn(zone string, placement []round.ReplicaSet, group, groups int) []round.NodeName {
+	partOf := func(names []round.NodeName) []round.NodeName {
+		first := group * len(names) / groups
+		return names[first:min(max((group+1)*len(names)/groups, first+1), len(names))]
+	}
+	idle := partOf(s.idle[zone])
+	own := slices.DeleteFunc(slices.Clone(s.working[zone]), func(name round.NodeName) bool {
+		serves := func(replicas round.ReplicaSet) bool { return replicas.Has(name) }
+		return !slices.Contains(idle, name) && !slices.ContainsFunc(placement, serves)
+	})
+	if len(own) == 0 {
+		return partOf(s.working[zone])
+	}
+	return own
+}
+
+// slowNodesOutside returns those that ReplaceUnfit would leave in a shard whose other replicas are in one zone.
+func (s *spreader) slowNodesOutside(zone string) (names []round.NodeName) {
+	if !needsSecondZone(s.head.Nodes, []round.Node{{Zone: zone}}) {
+		return nil
+	}
+	for _, n := range s.head.Nodes {
+		if n.Zone != zone && n.Usable() && !n.Quiet {
+			names = append(names, n.Name)
+		}
+	}
+	return names
+}
+
+// IsCrowded returns a test for a placement that Spread may change. That is much cheaper than Spread.
+func IsCrowded(h *round.Head) func([]round.ReplicaSet) bool {
+	usable := slices.DeleteFunc(slices.Clone(h.Nodes), func(n round.Node) bool { return !n.Usable() })
+	wanted := max(WorkingZones(h), min(countZones(usable), round.ActiveReplicas))
+	return func(placement []round.ReplicaSet) bool {
+		return wanted > 1 && slices.ContainsFunc(placement, func(r round.ReplicaSet) bool { return ZonesOf(h, r) < wanted })
+	}
 }
 
 func zonesOf(h *round.Head, replicas round.ReplicaSet) (zones [round.Replicas]string) {

@@ -18,7 +18,7 @@ func TestEachNodeOfASiteThatReturnsGetsItsOwnShareOfARetiredRound(t *testing.T) 
 	}
 	for i := 6; i < 9; i++ {
 		h.Nodes[i].Down = false
-		spread, _ := SpreadRetired(h, r.ResultReplicas)
+		spread, _ := Spread(h, true, r.ResultReplicas)
 		r.ResultReplicas = spread[0]
 		if got := len(r.ShardsOf(h.Nodes[i].Name)); got != 3 {
 			t.Errorf("node %d has got %d shards of 9", i, got)

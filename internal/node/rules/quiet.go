@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/node/place"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -109,12 +110,13 @@ func (s *State) Laggards(awaited []round.NodeName, r *round.Round) []round.Node 
 }
 
 // MayRest reports whether some slow nodes of one zone may sit out. If another zone's node has been away in this round,
-// they may be slow only for having taken over its work.
+// they may be slow only for having taken over its work. And no shard is left in one zone for the sake of speed.
 func (s *State) MayRest(slow []round.Node) bool {
 	r := s.Rounds[s.Newest]
-	return len(slow) > 0 && r != nil && s.CanSpare(slow...) && !slices.ContainsFunc(s.Nodes, func(n round.Node) bool {
-		return (n.Zone == "" || n.Zone != slow[0].Zone) && wasAway(n, r)
-	})
+	return len(slow) > 0 && r != nil && s.CanSpare(slow...) && !place.HasOneZoneWithout(s.Nodes, slow) &&
+		!slices.ContainsFunc(s.Nodes, func(n round.Node) bool {
+			return (n.Zone == "" || n.Zone != slow[0].Zone) && wasAway(n, r)
+		})
 }
 
 // wasAway does not go by the times alone, since a wrong clock may have dated the round before every mark.

@@ -24,6 +24,10 @@ type Clock struct {
 	SinceOpening time.Duration
 	// Overdue has those two nodes' signatures, if that age has reached the open round's deadline.
 	Overdue []identity.Signature
+	// IsZoneReturning says that a zone has only just begun to work, so that more of its nodes may follow.
+	IsZoneReturning bool
+	// IsSpread says that this head has already had nothing to spread, which saves a look at every retained shard.
+	IsSpread bool
 }
 
 // Next returns the step that the cluster should take now, or nil. A round is opened,
@@ -57,7 +61,8 @@ func (s *State) Next(clock Clock) (*Change, error) {
 			return c, nil
 		}
 	}
-	for _, step := range []func() *Change{s.replace, s.spread, s.retire, s.expire} {
+	spread := func() *Change { return s.spread(clock) }
+	for _, step := range []func() *Change{s.replace, spread, s.retire, s.expire} {
 		if c := step(); c != nil {
 			return c, nil
 		}

@@ -7,39 +7,28 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
-// spread gives a zone that has come back its part of the open round. Otherwise the loss of
-// another zone would take two replicas of some shards, and the round would wait for those to be replaced.
-// It then gets its copy of each retired round, so that a result is in every zone again.
-func (s *State) spread() *Change {
-	if r := s.Current(); r != nil && r.Phase == round.Open {
-		if c := s.spreadRound(r); c != nil {
+// spread puts each shard in as many zones as work, in the open round first, and then in the newest retired one.
+// Otherwise the loss of one zone would take two replicas of some shards, or all three.
+func (s *State) spread(clock Clock) *Change {
+	if clock.IsSpread {
+		return nil
+	}
+	isCrowded := place.IsCrowded(&s.Head)
+	for _, r := range slices.Backward(s.SortedRounds()) {
+		if r.Phase != round.Open && r.Phase != round.Retired ||
+			!isCrowded(r.ResultReplicas) && !slices.ContainsFunc(r.Groups, isCrowded) {
+			continue
+		}
+		if c := s.spreadRound(r, clock.IsZoneReturning); c != nil {
 			return c
 		}
 	}
-	zones := place.WorkingZones(&s.Head)
-	var newest *Change
-	for _, r := range s.Rounds {
-		// This is asked at every change of the ledger, so it looks only at the last shard, which is the last to be spread.
-		isCrowded := func(placement []round.ReplicaSet) bool {
-			return len(placement) > 0 && place.ZonesOf(&s.Head, placement[len(placement)-1]) < zones
-		}
-		if r.Phase != round.Retired || !isCrowded(r.ResultReplicas) && !slices.ContainsFunc(r.Groups, isCrowded) {
-			continue
-		}
-		if c := s.spreadRound(r); c != nil && (newest == nil || r.Number > newest.Rounds[0].Number) {
-			newest = c
-		}
-	}
-	return newest
+	return nil
 }
 
-func (s *State) spreadRound(r *round.Round) *Change {
-	spread := place.Spread
-	if r.Phase == round.Retired {
-		spread = place.SpreadRetired
-	}
-	groups, leftGroups := spread(s.headFor(r), r.Groups...)
-	results, leftResults := spread(s.headFor(r), r.ResultReplicas)
+func (s *State) spreadRound(r *round.Round, isReturning bool) *Change {
+	groups, leftGroups := place.Spread(s.headFor(r), isReturning, r.Groups...)
+	results, leftResults := place.Spread(s.headFor(r), isReturning, r.ResultReplicas)
 	if len(leftGroups)+len(leftResults) == 0 {
 		return nil
 	}
