@@ -145,6 +145,8 @@ func recoverLedger(cmd *cobra.Command, flags *kitFlags, c *remote.Cluster, word 
 	next := "The ledger goes on, with every receipt."
 	if len(o.Nodes.Heard()) < round.VouchersNeeded {
 		next = "The ledger goes on. Start a new node, run this again with only --gone, and see 'sealedsum status'."
+	} else if o.RestoredAt != 0 {
+		next = "The ledger goes on from the backup. Run the same 'sealedsum restore' again, to finish."
 	} else if word.FirstRound != 0 {
 		ledger, err := operate.Restored(ctx, c, word.FirstRound)
 		if err != nil {

@@ -56,7 +56,13 @@ func readOutage(ctx context.Context, stateDir string, first *remote.Cluster) (*o
 	if err != nil {
 		return nil, err
 	}
-	if o.Newest != "" { // The nodes have compared their logs.
+	if restoredAt := round.Number(o.RestoredAt); restoredAt != 0 {
+		// What the kit saw before that round is the restore's to bring back.
+		if known.highest() >= restoredAt {
+			o.ToTell, o.Obstacle = nil, "the restored cluster has run, and the nodes that answer have disks from before "+
+				"that: start one that has a newer disk, or empty every node and plan a new restore"
+		}
+	} else if o.Newest != "" { // The nodes have compared their logs.
 		o.Missed, err = findMissed(stateDir, nodes.Heard(), o.Newest)
 		if err != nil {
 			return nil, err

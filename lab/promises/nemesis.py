@@ -330,7 +330,8 @@ class Nemesis:
         while self.load.status["start"] < began and now() < began + PATIENCE_S:
             cluster.start(*cluster.everyone())
             advice = {node: cluster.readiness(node)[1] for node in cluster.nodes}
-            if all("the same 'sealedsum restore' again" in text for text in advice.values()):
+            again = "the same 'sealedsum restore' again"
+            if all(again in text and "no answer" not in text for text in advice.values()):
                 cluster.note("restore-again", message=advice[cluster.nodes[0]])
                 self.restore_again()
             # A node that has not heard from another advises an override only if that one is lost for good.

@@ -139,6 +139,11 @@ func (o *Outage) Check(r api.Recovery, first round.Number) error {
 	case len(unnamed) > 0:
 		return bad("the ledger waits for %s: start what is missing or, if it is lost for good, give --gone %s",
 			strings.Join(unnamed, ", "), strings.Join(slices.Concat(r.Gone, unnamed), ","))
+	case o.RestoredAt != 0 && r.FirstRound != 0:
+		return bad("the restore has not finished, so there is no round to give up: leave out --first-round")
+	case o.RestoredAt != 0 && o.RestsOnDisks && !r.DisksAreCurrent && !r.MissedNothing:
+		return bad("the restore has not finished, unless a disk that is left is an old copy, which no node can tell: " +
+			"if you know that none is, add --disks-are-current. Otherwise empty every node, and plan a new restore")
 	case r.FirstRound == 0 && o.Missed != "":
 		return bad("your kit has seen %s, and the nodes that are left have missed that: bring back another disk or, "+
 			"to give up all that they lack, give --first-round %d", o.Missed, first)

@@ -96,26 +96,42 @@ func awaitFounders(
 ) Survey {
 	for began, awaited := time.Now(), round.NodeName(""); ; {
 		nodes := TakeSurvey(ctx, first, slices.Concat(round.AddressesOf(w.Plan.Nodes()), former))
-		i := slices.IndexFunc(w.Plan.Founders, func(f policy.Founder) bool {
-			return !slices.Contains(nodes.Heard().Names(), string(f.Name))
-		})
-		if i < 0 || time.Since(began) >= first.Patience || !clock.Sleep(ctx, timing.Retry) {
+		silent := awaitedFounders(nodes, w)
+		if len(silent) == 0 || time.Since(began) >= first.Patience || !clock.Sleep(ctx, timing.Retry) {
 			return nodes
 		}
-		if name := w.Plan.Founders[i].Name; name != awaited {
+		if name := silent[0]; name != awaited {
 			awaited = name
-			waiting(string(name) + " to answer. If it is lost, stop this, and make a new plan without it")
+			waiting(string(name) + " to answer. If it is lost, stop this, and see 'sealedsum status'")
 		}
 	}
 }
 
+// awaitedFounders names those that are silent. Once the restored ledger runs, as it does after a recovery without them,
+// none is awaited, unless they could be all the replicas of a shard. They then catch up like any other node.
+func awaitedFounders(nodes Survey, w *policy.Warrant) (silent []round.NodeName) {
+	for _, f := range w.Plan.Founders {
+		if !slices.Contains(nodes.Heard().Names(), string(f.Name)) {
+			silent = append(silent, f.Name)
+		}
+	}
+	running := nodes.Where(func(s *api.Standing) bool { return s.HasLedger && s.Restore == w.Restore })
+	if len(running) >= round.VouchersNeeded && len(silent) < round.Replicas {
+		return nil
+	}
+	return silent
+}
+
 func findFounders(nodes Survey, w *policy.Warrant) (founders, vacant Survey, err error) {
+	if silent := awaitedFounders(nodes, w); len(silent) > 0 {
+		return nil, nil, refusal.New(refusal.Unavailable, "%s does not answer; start it and run this again, or go on "+
+			"without it as 'sealedsum status' says, or make a new plan without it", silent[0])
+	}
 	hasBegun := len(nodes.Where(func(s *api.Standing) bool { return s.Restore == w.Restore })) > 0
 	for _, f := range w.Plan.Founders {
 		i := slices.Index(nodes.Heard().Names(), string(f.Name))
 		if i < 0 {
-			return nil, nil, refusal.New(refusal.Unavailable,
-				"%s does not answer; start it and run this again, or make a new plan without it", f.Name)
+			continue
 		}
 		row := nodes.Heard()[i]
 		if founders = append(founders, row); row.Standing.Vacancy == f.Vacancy {

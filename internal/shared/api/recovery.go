@@ -91,6 +91,8 @@ type RecoveryOutlook struct {
 	RestsOnPresence bool `json:"rests_on_presence,omitempty"`
 	// UnfinishedRestore, unless it is empty, says how to finish a restore. No override is then called for.
 	UnfinishedRestore string `json:"unfinished_restore,omitempty"`
+	// RestoredAt is the first round of a restore that awaits only the silent nodes, or 0. No round can be given up then.
+	RestoredAt uint64 `json:"restored_at,omitempty"`
 }
 
 // Recovery is the operator's word, as in 'sealedsumd override'.

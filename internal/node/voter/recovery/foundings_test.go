@@ -62,3 +62,35 @@ func TestARestoreThatMostVotersLackIsToBeFinished(t *testing.T) {
 		}
 	}
 }
+
+// Bug 592. The backup is not yet in a restore's first log, so an override that gave up rounds would found another ledger.
+func TestAnOverrideOnlyFinishesARestore(t *testing.T) {
+	restored := Position{Term: FirstTerm(100) + Genesis.Term, Index: Genesis.Index}
+	for _, tc := range []struct {
+		unpacked    int // of the four that answer
+		skipsRounds bool
+		waitsOn     string // or "" if it overrides
+	}{
+		{4, false, ""}, {3, false, ""}, {4, true, "no round to give up"},
+		{1, false, "'sealedsum restore' again"}, {1, true, "'sealedsum restore' again"},
+	} {
+		var reports []Report
+		for i, name := range []string{"a", "b", "c", "d"} {
+			r := Report{Name: name, From: Peer{Name: name}, Log: &Summary{}}
+			if i >= 4-tc.unpacked {
+				r.Log = &Summary{Last: restored, Term: restored.Term, Members: membersNamed("abcde")}
+			}
+			r.Override, r.Gone, r.SkipsRounds, r.DisksAreCurrent = true, []string{"e"}, tc.skipsRounds, true
+			r.Nodes = membersNamed("abcde").Peers()
+			reports = append(reports, r)
+		}
+		_, next := surveyed(reports[0], reports[1:]...)
+		if (next.Kind == Wait) != (tc.waitsOn != "") || !strings.Contains(next.Reason, tc.waitsOn) {
+			t.Errorf("%+v: the next action is %+v", tc, next)
+		}
+		outlook := Foresee(reports)
+		if (outlook.UnfinishedRestore != "") != (tc.unpacked == 1) || (outlook.RestoredAt == 100) != (tc.unpacked > 1) {
+			t.Errorf("%+v: the operator is told %+v", tc, outlook)
+		}
+	}
+}

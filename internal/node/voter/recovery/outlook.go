@@ -14,6 +14,8 @@ type Outlook struct {
 	RestsOnPresence bool
 	// UnfinishedRestore, unless it is empty, says how to finish a restore. No override is then called for.
 	UnfinishedRestore string
+	// RestoredAt is the first round of a restore that awaits only the silent nodes, or 0. No round can be given up then.
+	RestoredAt uint64
 }
 
 // Foresee compares the nodes' reports as the first of them will, once all have been told to override.
@@ -44,6 +46,6 @@ func Foresee(reports []Report) Outlook {
 	slices.Sort(silent)
 	return Outlook{
 		Silent: slices.Compact(silent), Newest: c.newest.Name, NeedsFirstRound: c.inDoubt,
-		RestsOnDisks: c.restsOnDisks && c.obstacle != "", RestsOnPresence: c.restsOnPresence,
+		RestsOnDisks: c.restsOnDisks && c.obstacle != "", RestsOnPresence: c.restsOnPresence, RestoredAt: c.restoredAt,
 	}
 }
