@@ -127,8 +127,6 @@ type Turn struct {
 	signed atomic.Pointer[api.Receipt]
 	isFull atomic.Bool
 
-	// receiptAt is on the recorder's clock.
-	receiptAt        atomic.Int64
 	runs, failedRuns atomic.Int64
 }
 
@@ -232,7 +230,6 @@ func (t *Turn) SubmitOnce(ctx context.Context, limit time.Duration, u remote.Upl
 		if t.receipt == nil {
 			t.receipt = e.Receipt
 			t.signed.Store(receipt)
-			t.receiptAt.Store(int64(t.Now()))
 			t.Receipts.Add(1)
 		}
 		return err

@@ -86,9 +86,10 @@ func (t *Turn) settle(ctx context.Context) (isStruck bool) {
 	confirming, stop := context.WithCancel(ctx)
 	defer stop()
 	outcome := t.Persist(confirming, history.Event{Op: history.Confirm, Round: t.Number, Bank: t.Name},
-		func(ctx context.Context, _ *history.Event) error {
+		func(ctx context.Context, e *history.Event) error {
 			_, err := t.Cluster.ConfirmAndMend(ctx, receipt, t.resend)
 			if isStruck = errors.Is(err, remote.ErrStruck); isStruck {
+				e.What = history.Struck
 				stop()
 			}
 			return err

@@ -89,11 +89,11 @@ func (t *Turn) firstPart() api.Part {
 
 // KeepMending offers the pieces that a published round has lost, until ctx ends.
 // A real bank does that while its download is held up, and at its next call.
-// This one does so only while since gives a time other than 0, and its receipt is no older than that.
-func (t *Turn) KeepMending(ctx context.Context, since func() time.Duration) {
+// This one does so only while isAllowed says so.
+func (t *Turn) KeepMending(ctx context.Context, isAllowed func() bool) {
 	defer t.Cluster.CloseIdle()
 	for clock.Sleep(ctx, remote.LookAtDownloadEvery) {
-		if from := since(); from == 0 || time.Duration(t.receiptAt.Load()) < from {
+		if !isAllowed() {
 			continue
 		}
 		if need := t.Cluster.NeedOfUpdate(ctx, t.Number, timing.LedgerRequest); need.IsLacking() {

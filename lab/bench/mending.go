@@ -9,9 +9,6 @@ import (
 	"github.com/sealedsum/sealedsum/lab/workload"
 )
 
-// slack is how long after its receipt an update must outlive two disks of a healthy cluster, with no help.
-const slack = 10 * time.Second
-
 // takesTwoDisks reports whether a fault takes two disks at once, with their nodes' memory.
 func takesTwoDisks(action workload.Action, count int) bool {
 	return count >= round.AcksNeeded && (action == workload.Wipe || action == workload.Rollback)
@@ -31,23 +28,16 @@ func losesTwoDisks(w *workload.Workload, n int) bool {
 // roundTimes are on the run's clock. unfit is when a node was first seen to be so in the round, or 0.
 type roundTimes struct{ closed, unfit time.Duration }
 
-// mendSince returns the time from which a receipt lets its bank send pieces again after round n has published,
-// or 0 if none may. That takes two disks lost after the close, since the result may have been on those alone.
-// From any other loss the nodes must recover by themselves, and a bank's help would hide that they had not.
-func mendSince(strikes []fault.Strike, n int, began time.Time, times roundTimes) (since time.Duration) {
-	const anyReceipt = time.Nanosecond
-	for _, s := range strikes {
+// mayMend reports whether banks may send pieces again after round n has published. That takes two disks lost after the
+// close, and an earlier fault as well, since the result may then have been on those alone. From any other loss the
+// nodes must recover by themselves, however new the receipt, and a bank's help would hide that they had not.
+func mayMend(strikes []fault.Strike, n int, began time.Time, times roundTimes) bool {
+	return slices.ContainsFunc(strikes, func(s fault.Strike) bool {
 		if s.Round != n || !s.Fired || !takesTwoDisks(s.Action, len(s.Nodes)) || s.Done.Sub(began) < times.closed-skew {
-			continue
+			return false
 		}
-		followsAnother := slices.ContainsFunc(strikes, func(other fault.Strike) bool {
+		return times.unfit > 0 && times.unfit < s.At.Sub(began) || slices.ContainsFunc(strikes, func(other fault.Strike) bool {
 			return other.Round == n && other.Fired && other.At.Before(s.At)
 		})
-		at := s.At.Sub(began)
-		if followsAnother || (times.unfit > 0 && times.unfit < at) {
-			return anyReceipt
-		}
-		since = max(at-slack, anyReceipt)
-	}
-	return since
+	})
 }

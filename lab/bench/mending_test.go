@@ -55,7 +55,7 @@ func TestBanksBringBackAResultThatOnlyTwoLostDisksHad(t *testing.T) {
 }
 
 func TestBanksHelpAfterAPublicationOnlyWhereNothingIsPromisedWithoutThem(t *testing.T) {
-	const closed, none, all = 30 * time.Second, time.Duration(0), time.Nanosecond
+	const closed, none, all = 30 * time.Second, false, true
 	began := time.Now()
 	strike := func(action workload.Action, disks int, at time.Duration) fault.Strike {
 		return fault.Strike{
@@ -66,21 +66,22 @@ func TestBanksHelpAfterAPublicationOnlyWhereNothingIsPromisedWithoutThem(t *test
 	late, lastRound := strike(workload.Wipe, 2, closed), strike(workload.Wipe, 2, closed)
 	lastRound.Round--
 	for name, c := range map[string]struct {
-		strikes     []fault.Strike
-		unfit, want time.Duration
+		strikes []fault.Strike
+		unfit   time.Duration
+		want    bool
 	}{
-		"a healthy cluster":        {[]fault.Strike{late}, 0, closed - slack},
-		"unfit only by the fault":  {[]fault.Strike{late}, closed + time.Second, closed - slack},
+		"a healthy cluster":        {[]fault.Strike{late}, 0, none},
+		"unfit only by the fault":  {[]fault.Strike{late}, closed + time.Second, none},
 		"a node was unfit before":  {[]fault.Strike{late}, time.Second, all},
 		"another fault came first": {[]fault.Strike{late, strike(workload.SlowDisk, 1, 0)}, 0, all},
-		"across the close":         {[]fault.Strike{strike(workload.Rollback, 2, closed-time.Second)}, 0, 19 * time.Second},
+		"across the close":         {[]fault.Strike{strike(workload.Rollback, 2, closed-time.Second)}, time.Second, all},
 		"before the close":         {[]fault.Strike{strike(workload.Wipe, 2, closed/2)}, time.Second, none},
 		"one disk":                 {[]fault.Strike{strike(workload.Wipe, 1, closed)}, time.Second, none},
 		"rot":                      {[]fault.Strike{strike(workload.Bitrot, 2, closed)}, time.Second, none},
 		"another round":            {[]fault.Strike{lastRound}, time.Second, none},
 	} {
-		if got := mendSince(c.strikes, 1, began, roundTimes{closed, c.unfit}); got != c.want {
-			t.Errorf("%s: receipts from %v may help, want %v", name, got, c.want)
+		if got := mayMend(c.strikes, 1, began, roundTimes{closed, c.unfit}); got != c.want {
+			t.Errorf("%s: banks may help: %t, want %t", name, got, c.want)
 		}
 	}
 }

@@ -210,6 +210,7 @@ func (r *Rig) Prepare(faults []workload.Fault) error {
 		if err := r.members.connect(r); err != nil {
 			return err
 		}
+		r.members.hadThree = r.members.areThree(context.Background())
 	}
 	if slices.ContainsFunc(faults, func(f workload.Fault) bool { return f.Action == workload.Rollback }) {
 		return r.Snapshot()
@@ -242,7 +243,7 @@ func (r *Rig) Execute(
 	if f.Action == workload.Cut {
 		return nodes, r.cutPath(f.Between), nil
 	}
-	if len(nodes) == 2 && r.rollsBackMostVoters(f) {
+	if len(nodes) == 2 && r.rollsBackMostVoters(f) && (r.members.hadThree || r.members.areThree(ctx)) {
 		heal, err = r.rollBackTwo(ctx, f, nodes)
 		return nodes, heal, err
 	}

@@ -29,6 +29,27 @@ type members struct {
 	mu     sync.Mutex
 	conns  map[string]*etcdconn.Conn
 	leader string
+	// hadThree says that there were fewer than four voters when the snapshots were taken.
+	hadThree bool
+}
+
+// areThree reports whether fewer than four nodes vote, or none can say. Four voters bear two old disks with no help.
+func (m *members) areThree(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, timing.ProbeTimeout)
+	defer cancel()
+	conn := m.conns[m.leader]
+	if conn == nil {
+		return true
+	}
+	voters := 0
+	_ = conn.Do(ctx, func(ctx context.Context, c *clientv3.Client) error {
+		list, err := c.MemberList(ctx)
+		if err == nil {
+			voters = len(slices.DeleteFunc(list.Members, func(member *pb.Member) bool { return member.IsLearner }))
+		}
+		return err
+	})
+	return voters < 4
 }
 
 // rollsBackMostVoters reports whether a fault may take the disks of two voters of three, which four nodes

@@ -227,7 +227,7 @@ func checkAnswered(r *record, complain complain) (applied int) {
 			continue
 		}
 		for _, e := range n.events {
-			if e.Bank != "" && e.Outcome == Unknown {
+			if e.Bank != "" && e.Outcome == Unknown && e.What != Struck {
 				complain("the %s got no answer: %s", e, e.Note)
 			}
 		}

@@ -55,6 +55,9 @@ const (
 // Skipped is the What of an Abandon by a restore or an override, after which the cluster knows nothing of the round.
 const Skipped = "skipped"
 
+// Struck is the What of a Confirm that was told that its entry was struck out, and of the Submit that made that entry.
+const Struck = "struck"
+
 // What went on around them.
 const (
 	Setup     Op = "setup"     // the first event, with the Terms

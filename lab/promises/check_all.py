@@ -20,6 +20,7 @@ from pathlib import Path
 
 from checks import CHECKS
 from common import now
+from federation import OPEN_BUGS
 from promise_cases import CASES
 
 HERE = Path(__file__).resolve().parent
@@ -57,6 +58,7 @@ STORMS = [
 ALONE = (
     "harrowgate-with-stragglers-a-kill-and-a-burst",
     "a-burst-at-starved-nodes-gets-receipts-or-refusals",
+    "starved-nodes-keep-their-goodput-in-a-burst",
     "a-cluster-on-one-core-restarts-under-300-waiting-banks",
 )
 
@@ -223,7 +225,8 @@ def report(options):
         cells = " | ".join(f"{r.get(count, 0):,}" for count in counts)
         lines.append(f"| {r['seed']} | `{r['settings']}` | {cells} | {len(r['violations'])} |")
     totals = " | ".join(f"{sum(r.get(count, 0) for r in runs):,}" for count in counts)
-    violations, failed = sum(len(r["violations"]) for r in runs), sum(not c["held"] for c in cases)
+    violations = sum(len(r["violations"]) for r in runs)
+    failed = sum(not c["held"] and c["name"] not in OPEN_BUGS for c in cases)
     asked, gone = (
         sum(r.get("happened", {}).get(op, 0) for r in runs) for op in ("operator", "operator-gone")
     )

@@ -39,11 +39,18 @@ class Broken(Exception):
     """A promise did not hold."""
 
 
-def case(promises, **settings):
+# The cases that are expected to fail, each with its open bug.
+OPEN_BUGS = {}
+
+
+def case(promises, open_bug=None, **settings):
     """Register a case, with the ids of the promises that it tests."""
 
     def register(function):
-        CASES[function.__name__.replace("_", "-")] = function, settings, promises.split()
+        name = function.__name__.replace("_", "-")
+        CASES[name] = function, settings, promises.split()
+        if open_bug:
+            OPEN_BUGS[name] = open_bug
         return function
 
     return register

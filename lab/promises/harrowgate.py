@@ -227,6 +227,9 @@ def uploads_finish_behind_narrow_links_between_nodes(f):
     f.nobody_exited()
 
 
+STARVED_DEADLINE = 20
+
+
 @contextlib.contextmanager
 def starved(f):
     """Have all the nodes share one core with twenty busy processes."""
@@ -250,44 +253,64 @@ def starved(f):
         confine(nodes, cores)
 
 
+def open_starved_round(f, number):
+    """Return when it is due."""
+    f.settle()
+    f.must("round", "open", "--kit", f.operator, "--round", number)
+    return now() + STARVED_DEADLINE
+
+
+def submit_after(f, bank, number, delay=0):
+    time.sleep(delay)
+    args = "--kit", f.kit(bank), "--round", number, "--weight", CAPS[bank], "--retry-for", "10m"
+    return f.call("submit", "submit", "--no-base", *args, f.folder / f"update-{bank}", kill_after=900)
+
+
+def in_time(answers, due):
+    return sum(answer["code"] == "ok" and answer["end"] < due for answer in answers)
+
+
+def rush(f, number, starts):
+    """Return how many receipts starved nodes gave by the deadline, and how often they said `overloaded`."""
+    before, due = count_overloaded(f), open_starved_round(f, number)
+    with ThreadPoolExecutor(len(starts)) as pool:
+        with starved(f):
+            answers = pool.map(lambda bank: submit_after(f, bank, number, starts[bank]), starts)
+            time.sleep(max(0, due - now()))
+        receipts = in_time(answers, due)
+    refused = count_overloaded(f) - before
+    print(f"  {len(starts)} banks: {receipts} receipts in time, and `overloaded` {refused:.0f} times")
+    return receipts, refused
+
+
+def prepare_to_starve(f):
+    for bank in CAPS:
+        write_tensor(f.folder / f"update-{bank}", update(1, bank, SIZE))
+    f.order("settings", "settings", "--deadline", f"{STARVED_DEADLINE}s")
+
+
 @case("Q10", nodes=5, edit=lambda text: federation(text, quorum=20))
 def a_burst_at_starved_nodes_gets_receipts_or_refusals(f):
     """Bug 200. The first round shows that these nodes can give receipts. A faster core may hide the bug."""
-    deadline = 20
-    for bank in CAPS:
-        write_tensor(f.folder / f"update-{bank}", update(1, bank, SIZE))
-
-    def open_round(number):
-        """Return when it is due."""
-        f.settle()
-        f.must("round", "open", "--kit", f.operator, "--round", number)
-        return now() + deadline
-
-    def submit(bank, number, delay=0):
-        time.sleep(delay)
-        args = "--kit", f.kit(bank), "--round", number, "--weight", CAPS[bank], "--retry-for", "10m"
-        return f.call("submit", "submit", "--no-base", *args, f.folder / f"update-{bank}", kill_after=900)
-
-    def in_time(answers, due):
-        return sum(answer["code"] == "ok" and answer["end"] < due for answer in answers)
-
-    # Two banks upload at any time. A fixed rate would overload the nodes on one machine, and not on another.
-    f.order("settings", "settings", "--deadline", f"{deadline}s")
-    due = open_round(1)
+    prepare_to_starve(f)
+    due = open_starved_round(f, 1)
     with starved(f), ThreadPoolExecutor(2) as pool:
-        answers = list(pool.map(submit, RANKED[:20], [1] * 20))
-    receipts, took = in_time(answers, due), now() - due + deadline
+        answers = list(pool.map(lambda bank: submit_after(f, bank, 1), RANKED[:20]))
+    receipts, took = in_time(answers, due), now() - due + STARVED_DEADLINE
     print(f"  20 banks in turn: {receipts} receipts in time, and the last after {took:.0f} s")
     expect(all(a["code"] == "ok" for a in answers), f"banks in turn get {[a['code'] for a in answers]}")
     expect(receipts, "the case is wrong: the nodes are too slow even for banks that come in turn")
     expect(f.wait(lambda status: status["latest_published"] == 1), "the first round does not publish")
-
-    before, due = count_overloaded(f), open_round(2)
-    with ThreadPoolExecutor(len(CAPS)) as pool:
-        with starved(f):
-            answers = pool.map(lambda bank: submit(bank, 2, 1), CAPS)
-            time.sleep(max(0, due - now()))
-        receipts = in_time(answers, due)
-    refused = count_overloaded(f) - before
-    print(f"  {len(CAPS)} banks: {receipts} receipts in time, and `overloaded` {refused:.0f} times")
+    receipts, refused = rush(f, 2, dict.fromkeys(CAPS, 1))
     expect(receipts or refused >= 20, "no bank got a receipt in time, and few were told of the overload")
+
+
+@case("Q11", open_bug=200, nodes=5, edit=lambda text: federation(text, quorum=20))
+def starved_nodes_keep_their_goodput_in_a_burst(f):
+    """Thirty banks that come two a second are about what these nodes can take, and the burst is ten times that."""
+    prepare_to_starve(f)
+    best, _ = rush(f, 1, {bank: i / 2 for i, bank in enumerate(RANKED[:30])})
+    expect(best >= 20, f"only {best} of 30 banks that came two a second got a receipt in time")
+    expect(f.wait(lambda status: status["latest_published"] == 1), "the first round does not publish")
+    receipts, _ = rush(f, 2, dict.fromkeys(CAPS, 1))
+    expect(receipts >= 0.85 * best, f"a burst got {receipts} receipts in time, where {best} fit")

@@ -56,7 +56,7 @@ from common import (
     values,
     write_tensor,
 )
-from federation import CASES, Broken, Federation, case, expect, files_of, through_liar
+from federation import CASES, OPEN_BUGS, Broken, Federation, case, expect, files_of, through_liar
 
 
 def same_round_again(f, manifest):
@@ -721,7 +721,8 @@ def main():
             print(f"ok    {name}", flush=True)
         except (Broken, Stall, KeyError, OSError) as failure:
             failed, keep = failed + 1, options.keep
-            print(f"FAIL  {name}: {failure}" + f" (see {folder})" * keep, flush=True)
+            expected = f", as open bug {OPEN_BUGS[name]} makes it" if name in OPEN_BUGS else ""
+            print(f"FAIL  {name}{expected}: {failure}" + f" (see {folder})" * keep, flush=True)
         finally:
             federation.down()
             if not keep:

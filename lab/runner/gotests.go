@@ -20,10 +20,11 @@ import (
 const prebuildPrefix = "TestPrebuild"
 
 // onDisk lists the packages whose tests keep their files on a real disk: those that read and write files in ways
-// that memory treats differently, and two with whole clusters.
+// that memory treats differently, two with whole clusters, and the fault tests, whose kills must fall inside an fsync.
 var onDisk = []string{
 	"./internal/shared/durable", "./internal/node/store", "./internal/node/blobs", "./internal/node/voter/etcdfiles",
 	"./internal/bank/spool", "./internal/bank/scratch", "./lab/fault/disk", "./internal/admin/devcluster", "./cmd/sealedsumd",
+	"./lab/fault", "./lab/campaign",
 }
 
 var (

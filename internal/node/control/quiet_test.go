@@ -295,6 +295,23 @@ func TestOneSideOfACutSitsOutAndNobodyIsMarkedDown(t *testing.T) {
 	}
 }
 
+// The zones have a and d, b and e, and c. Without one side, just three nodes are left.
+func TestOneSideOfACutAmongFiveSitsOutAndNobodyIsMarkedDown(t *testing.T) {
+	withWatching(t, 5, replaceAfter, func(x *watching) {
+		x.lose(func(from, to round.NodeName) bool {
+			return zoneOf(from) != zoneOf(to) && zoneOf(from) != "2" && zoneOf(to) != "2"
+		})
+		pass(cutAfter + 3*time.Second)
+		side := marked(x.State(), isQuiet)
+		if side != "ad" && side != "be" {
+			t.Fatalf("%q sit out", side)
+		}
+		x.expect(2*replaceAfter, side, "")
+		x.lose(nil)
+		x.expect(replaceAfter, "", "")
+	})
+}
+
 func cutTwoZones(t *testing.T, dead round.NodeName) {
 	withWatching(t, 9, replaceAfter, func(x *watching) {
 		isCut := func(from, to round.NodeName) bool {

@@ -447,7 +447,10 @@ func playBesideAModelThatFillsTheDisks(t *testing.T, thirdNodeReturns bool) {
 }
 
 // awaitCovered reports whether a node comes to delete the pieces of so many receipts of an added model's round.
+// A checkpoint is due within timing.CheckpointAfter, and a few of those must do.
 func (x *smallDisks) awaitCovered(ctx context.Context, name string, n uint64, receipts int) bool {
+	ctx, cancel := context.WithTimeout(ctx, 6*timing.CheckpointAfter)
+	defer cancel()
 	for clock.Sleep(ctx, 50*time.Millisecond) {
 		for _, node := range x.Nodes() {
 			note, _ := os.ReadFile(filepath.Join(node.DataDir, "store", blobs.ModelFolder(name), "covering"))

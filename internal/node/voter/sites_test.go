@@ -96,3 +96,22 @@ func TestAVoterRestartsWhileASiteOfTwoIsAway(t *testing.T) {
 		t.Fatalf("three of five run, and have no ledger: %v", err)
 	}
 }
+
+// The second fault comes at once, before the dead voter has lost its vote.
+func TestAVoterOfFourRestartsJustAsAnotherDies(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: run 'make test-long'")
+	}
+	t.Parallel()
+	if knownbug.Stands(t, "bug 464", "three of four run, and have no ledger") {
+		return
+	}
+	c := startCluster(t, 4)
+	c.announce(nil, nil)
+	c.awaitVoters(c.nodes...)
+	kill(c.nodes[3], c.nodes[2])
+	start(c.nodes[2])
+	if _, err := c.nodes[1].call(call{Create: "after", Timeout: 5 * silentGrace}); err != nil {
+		t.Fatalf("three of four run, and have no ledger: %v", err)
+	}
+}

@@ -325,8 +325,8 @@ func (o *oracle) checkStatus(p *process, s *api.Status) {
 		}
 	}
 	// While the cluster first comes up, a round can open before enough witnesses have joined.
-	isNew := func(n api.NodeStatus) bool { return n.Incarnation == 0 }
-	isComingUp := strings.Contains(s.Why, "too few witnesses") && slices.ContainsFunc(s.Nodes, isNew)
+	const firstStart = 3 * time.Second
+	isComingUp := strings.Contains(s.Why, "too few witnesses") && time.Since(o.w.began) < firstStart
 	if s.Blocked && o.mustGoOn() && !isComingUp {
 		o.w.violate("a round is stopped: the status says %q", s.Why)
 	}
