@@ -307,7 +307,7 @@ def a_burst_at_starved_nodes_gets_receipts_or_refusals(f):
 
 @case("Q11", open_bug=200, nodes=5, edit=lambda text: federation(text, quorum=20))
 def starved_nodes_keep_their_goodput_in_a_burst(f):
-    """Thirty banks that come two a second are about what these nodes can take, and the burst is ten times that."""
+    """Thirty banks at two a second are about what these nodes can take. The burst has ten times as many."""
     prepare_to_starve(f)
     best, _ = rush(f, 1, {bank: i / 2 for i, bank in enumerate(RANKED[:30])})
     expect(best >= 20, f"only {best} of 30 banks that came two a second got a receipt in time")
