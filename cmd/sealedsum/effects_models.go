@@ -55,7 +55,7 @@ func ofRoundsThatNeed(cmd *cobra.Command, first *remote.Cluster, r round.Revocat
 	return describeEveryModel(cmd.Context(), first, func(c *remote.Cluster) ([]string, error) {
 		status, err := neededIn(cmd.Context(), c, r)
 		switch {
-		case status == nil:
+		case status == nil || status.Receipts == 0:
 			return nil, err
 		case mayAbandon(cmd):
 			return []string{fmt.Sprintf("LOST: %s, which cannot publish without %s.", nameRound(c, status), r)}, nil

@@ -128,39 +128,82 @@ func holdRound(
 	return nil, err
 }
 
-// checkCostsNoReceipt is for a revocation, which bars at once any key that was replaced while its round stayed open.
-// A model that cannot be read holds no revocation up.
-func checkCostsNoReceipt(cmd *cobra.Command, first *remote.Cluster, r round.Revocation) error {
+// stakes is what a revocation would do to the open rounds.
+type stakes struct {
+	// needy has, by model, the rounds whose receipts it would strand, and which the operator has given up.
+	needy map[string]round.Number
+	// mustStayEmpty says that it would strand any receipt that the first model's round gets meanwhile.
+	mustStayEmpty bool
+}
+
+// weighRevocation refuses one that costs a receipt, unless the operator has given those up.
+func weighRevocation(cmd *cobra.Command, first *remote.Cluster, r round.Revocation) (*stakes, error) {
+	s := &stakes{needy: map[string]round.Number{}}
+	if err := s.checkKeys(cmd, first, r); err != nil {
+		return nil, err
+	}
+	return s, s.checkNeeds(cmd, first, r)
+}
+
+// readOpenRounds is inEveryModel for a check before a revocation. A model that cannot be read may have receipts. But one
+// that refuses this operator holds nothing up, or a dishonest operator could keep anybody from being revoked.
+func readOpenRounds(cmd *cobra.Command, first *remote.Cluster, read func(context.Context, *remote.Cluster) error) error {
+	ctx, cancel := context.WithTimeout(cmd.Context(), timing.Transfer)
+	defer cancel()
+	var unread error
+	err := inEveryModel(ctx, first, func(c *remote.Cluster) error {
+		if err := read(ctx, c); refusal.Is(err, refusal.Unavailable, refusal.Overloaded) || err != nil && ctx.Err() != nil {
+			unread = cmp.Or(unread, fmt.Errorf("in model %s, %w", cmp.Or(c.Model(), policy.FirstModel), err))
+		}
+		return nil
+	})
+	if err != nil && ctx.Err() != nil {
+		unread = cmp.Or(unread, err)
+	}
+	if unread == nil || mayAbandon(cmd) {
+		return nil
+	}
+	return refusal.New(refusal.Unavailable, "nothing was changed, because this might cost an open round its receipts, "+
+		"which cannot be told now (%v). Run this again or, to revoke at any cost, add --abandon-open-rounds", unread)
+}
+
+// checkKeys is for a revocation that bars at once any key that was replaced while its round stayed open.
+func (s *stakes) checkKeys(cmd *cobra.Command, first *remote.Cluster, r round.Revocation) error {
 	ctx, cancel := context.WithTimeout(cmd.Context(), timing.Transfer)
 	defer cancel()
 	if mayAbandon(cmd) || !operate.Revocation(ctx, first, r).ExposesKey() {
 		return nil
 	}
-	ledger, err := operate.Snapshot(ctx, first)
-	if err != nil {
-		return nil
-	}
 	var lost []string
-	_ = inEveryModel(ctx, first, func(c *remote.Cluster) error {
+	var newest round.KeyID
+	err := readOpenRounds(cmd, first, func(ctx context.Context, c *remote.Cluster) error {
+		if newest == (round.KeyID{}) {
+			ledger, err := operate.Snapshot(ctx, first)
+			if err != nil {
+				return err
+			}
+			newest = ledger.BaseKey()
+		}
 		isAtStake := false // It is not if nodes name no key for it already.
-		status, _ := operate.StrandedRound(ctx, c, func(key round.KeyID) bool {
-			isAtStake = key != ledger.BaseKey()
+		status, err := operate.StrandedRound(ctx, c, func(key round.KeyID) bool {
+			isAtStake = key != newest
 			return isAtStake
 		})
 		if isAtStake && status != nil && status.Receipts > 0 {
 			lost = append(lost, nameRound(c, status))
 		}
-		return nil
+		s.mustStayEmpty = s.mustStayEmpty || isAtStake && status != nil && c.First == nil
+		return err
 	})
 	if lost == nil {
-		return nil
+		return err
 	}
 	return refusal.New(refusal.BadRequest, "nothing was changed, because this would abandon %s. Its key has been "+
 		"replaced, and takes no upload after a revocation. Run this again once that round has its quorum, or add "+
 		"--abandon-open-rounds", strings.Join(lost, "; and "))
 }
 
-// neededIn returns the status if a model's open round has receipts, and cannot publish without some bank or key holder.
+// neededIn returns the status if a model's open round cannot publish without some bank or key holder.
 func neededIn(ctx context.Context, c *remote.Cluster, r round.Revocation) (*api.Status, error) {
 	var isNeeded bool
 	switch identity.Role(r.Role) {
@@ -169,7 +212,7 @@ func neededIn(ctx context.Context, c *remote.Cluster, r round.Revocation) (*api.
 		if err != nil && !refusal.Is(err, refusal.BadRequest) { // It need not be on this model's roster.
 			return nil, err
 		}
-		isNeeded = err == nil && answer.Strands > 0
+		isNeeded = err == nil && (answer.IsNeeded || answer.Strands > 0)
 	case identity.Holder:
 		ledger, err := operate.Snapshot(ctx, c)
 		if err != nil {
@@ -182,33 +225,40 @@ func neededIn(ctx context.Context, c *remote.Cluster, r round.Revocation) (*api.
 		return nil, nil
 	}
 	status, err := c.Status(ctx)
-	if err != nil || status.OpenRound == 0 || status.Receipts == 0 {
+	if err != nil || status.OpenRound == 0 {
 		return nil, err
 	}
 	return status, nil
 }
 
-// roundsThatNeed returns, by model, the open rounds whose receipts a revocation would strand. It refuses unless the
-// operator has given them up. A model that cannot be read holds no revocation up.
-func roundsThatNeed(cmd *cobra.Command, first *remote.Cluster, r round.Revocation) (map[string]round.Number, error) {
+// checkNeeds is for a revocation of a bank or a key holder that an open round cannot publish without.
+func (s *stakes) checkNeeds(cmd *cobra.Command, first *remote.Cluster, r round.Revocation) error {
 	if r.Role != string(identity.Bank) && r.Role != string(identity.Holder) {
-		return nil, nil
-	}
-	ctx, cancel := context.WithTimeout(cmd.Context(), timing.Transfer)
-	defer cancel()
-	rounds, names := map[string]round.Number{}, []string(nil)
-	_ = inEveryModel(ctx, first, func(c *remote.Cluster) error {
-		if status, _ := neededIn(ctx, c, r); status != nil {
-			rounds[cmp.Or(c.Model(), policy.FirstModel)], names = status.OpenRound, append(names, nameRound(c, status))
-		}
 		return nil
+	}
+	var names []string
+	err := readOpenRounds(cmd, first, func(ctx context.Context, c *remote.Cluster) error {
+		status, err := neededIn(ctx, c, r)
+		if status != nil && status.Receipts > 0 {
+			s.needy[cmp.Or(c.Model(), policy.FirstModel)], names = status.OpenRound, append(names, nameRound(c, status))
+		}
+		s.mustStayEmpty = s.mustStayEmpty || status != nil && c.First == nil && !mayAbandon(cmd)
+		return err
 	})
 	if names == nil || mayAbandon(cmd) {
-		return rounds, nil
+		return err
 	}
-	return nil, refusal.New(refusal.BadRequest, "nothing was changed, because %s, cannot publish without %s. Run this "+
+	return refusal.New(refusal.BadRequest, "nothing was changed, because %s, cannot publish without %s. Run this "+
 		"again once that round has published or, to give up those receipts, add --abandon-open-rounds",
 		strings.Join(names, "; and "), r)
+}
+
+// guard returns the context under which to give the revocation.
+func (s *stakes) guard(ctx context.Context) context.Context {
+	if s.mustStayEmpty {
+		return api.RevokingIfEmpty(ctx)
+	}
+	return ctx
 }
 
 // abandonNeedy gives up those of the rounds that are still open and still cannot publish, and adds them to abandoned.

@@ -61,14 +61,12 @@ func newRevokeCommand() *cobra.Command {
 		if err := preview(cmd, c, what, ofRevoking(r), doubt, inModels); err != nil {
 			return err
 		}
-		if err := checkCostsNoReceipt(cmd, c, r); err != nil {
-			return err
-		}
-		needy, err := roundsThatNeed(cmd, c, r)
+		atStake, err := weighRevocation(cmd, c, r)
 		if err != nil {
 			return err
 		}
-		outcome, err := operate.Revoke(ctx, c, r)
+		needy := atStake.needy
+		outcome, err := operate.Revoke(atStake.guard(ctx), c, r)
 		if err != nil {
 			return proposeAbandoning(ctx, c, needy, err)
 		}

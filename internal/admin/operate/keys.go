@@ -3,18 +3,41 @@ package operate
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/mail"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
 // AbandonForItsKey gives up an open round whose key a revoked bank may hold.
 func AbandonForItsKey(ctx context.Context, c *remote.Cluster, n round.Number, ifEmpty bool) error {
 	const reason = "a revoked bank may hold its key, which is replaced"
+	if ifEmpty {
+		if err := checkEmpty(ctx, c, n); err != nil {
+			return err
+		}
+	}
 	_, err := Order(ctx, c, policy.Instruction{Abandon: &policy.Abandonment{Round: n, Reason: reason, IfEmpty: ifEmpty}})
+	return err
+}
+
+// checkEmpty takes the word of two nodes, since one that lies could file the signed order whatever the round has.
+func checkEmpty(ctx context.Context, c *remote.Cluster, n round.Number) error {
+	var hasReceipt atomic.Bool
+	err := c.OnTwoNodes(ctx, func(conn *api.Conn) error {
+		status, err := conn.Status(ctx)
+		if err == nil && status.NewestRound == n && status.Receipts > 0 {
+			hasReceipt.Store(true)
+		}
+		return err
+	})
+	if hasReceipt.Load() {
+		return refusal.New(refusal.BadRequest, "round %d has a receipt by now, so it was not abandoned", n)
+	}
 	return err
 }
 
@@ -32,8 +55,13 @@ func StrandedRound(ctx context.Context, c *remote.Cluster, willBeBarred func(rou
 	}
 	// A round that has just closed has no key for uploads either.
 	status, err = c.Status(ctx)
-	if err != nil || status.OpenRound != n || !status.NeedsUploads() {
+	if err != nil || status.OpenRound != n {
 		return nil, err
+	}
+	// A pending entry may yet be struck out, and its bank could not send another under a key that is barred by then.
+	mayNeedUploads := key != (round.KeyID{}) && status.Receipts-status.Pending < status.Quorum
+	if !status.NeedsUploads() && !mayNeedUploads {
+		return nil, nil
 	}
 	return status, nil
 }

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -33,20 +34,32 @@ func (s *State) Reachable(r *round.Round) int {
 	return banks
 }
 
-// ReceiptsThatNeed counts the receipts of the open round if that can publish only with a bank's update, which has yet
+// Needs reports whether the open round can publish only with a bank's update, which has yet
 // to come. A bank of a group that this view does not follow is taken to have sent none.
-func (s *State) ReceiptsThatNeed(bank round.Bank) int {
+func (s *State) Needs(bank round.Bank) bool {
 	r := s.Current()
 	if r == nil || r.Phase != round.Open || s.Members[bank].CapIn(r.Number) == 0 {
-		return 0
+		return false
 	}
 	receipts, others := s.ReceiptCount(r), s.Reachable(r)-1
 	own, _ := s.ReceiptOf(r.Number, bank)
 	lacksQuorum := receipts < r.Quorum && others == r.Quorum-1
-	if own == nil && (lacksQuorum || receipts == others && s.AwaitsWeight(r)) {
-		return receipts
+	return own == nil && (lacksQuorum || receipts == others && s.AwaitsWeight(r))
+}
+
+// OnlyIfEmpty makes a revocation's change fail if the first model's open round has an entry. An operator's command asks
+// for that when it has found that the round needs the member, and has no receipt to lose.
+func (s *State) OnlyIfEmpty(c *Change, r round.Revocation) error {
+	open := s.Current()
+	if c == nil || s.Model != "" || s.Revoked.Has(r) || open == nil || open.Phase != round.Open {
+		return nil
 	}
-	return 0
+	if s.ReceiptCount(open) > 0 {
+		return refusal.New(refusal.BadRequest, "nothing was changed, because round %d has a receipt by now, which this "+
+			"would strand. Run this again once that round has published, or add --abandon-open-rounds", open.Number)
+	}
+	c.IfEmpty = open
+	return nil
 }
 
 // Shortfall says what an operator must do if the open round cannot meet its terms

@@ -96,7 +96,19 @@ func (c *Conn) OrderAt(
 
 // Give sends a signed order. A node that has it in the chain already only confirms that.
 func (c *Conn) Give(ctx context.Context, order *policy.SignedOrder) (*Outcome, error) {
-	return callFor[Outcome](ctx, c, http.MethodPost, "/v1/orders", order)
+	path := "/v1/orders"
+	if ctx.Value(ifEmptyKey{}) != nil {
+		path += "?if_empty=1"
+	}
+	return callFor[Outcome](ctx, c, http.MethodPost, path, order)
+}
+
+type ifEmptyKey struct{}
+
+// RevokingIfEmpty returns a context under which a revocation is refused if the first model's open round has an entry.
+// That is no part of the signed order, since it only guards against a race, and every bank must be able to read those.
+func RevokingIfEmpty(ctx context.Context) context.Context {
+	return context.WithValue(ctx, ifEmptyKey{}, true)
 }
 
 // Preview is the answer to an instruction that is only checked.
@@ -105,6 +117,8 @@ type Preview struct {
 	Order string `json:"order"`
 	// NeedsApproval says that it would only be proposed, since it takes two operators.
 	NeedsApproval bool `json:"needs_approval,omitempty"`
+	// IsNeeded says that the open round could never publish after a bank's revocation, even if it has no receipt yet.
+	IsNeeded bool `json:"is_needed,omitempty"`
 	// Strands counts the receipts of an open round that could never publish after a bank's revocation.
 	Strands int `json:"strands,omitempty"`
 }
