@@ -32,6 +32,7 @@ Entries are not updated when later work changes a figure or [a word](places.md#o
 | [own-ca-and-hsm](own-ca-and-hsm.md) | a signing command in place of a library, why kits do not trust the root, and new authorities as letters |
 | [revert](revert.md) | how a bad round is undone, pinned rounds, declines and notes |
 | [two-operators](two-operators.md) | which orders take two, and how the second signature travels |
+| [every-zone](every-zone.md) | how each shard gets back into as many zones as work |
 | [fault-model](fault-model.md) | which faults the promises cover, and why five nodes are the default |
 | [limits](limits.md) | the six kinds of loss that no code removes, each with its argument |
 | [safe-sums](safe-sums.md) | statistics that are for the rows given, and have every bank |

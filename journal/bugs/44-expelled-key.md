@@ -91,3 +91,19 @@ An independent tester revoked the fifth bank of a summed model, whose quorum is 
 No key is involved, and only that bank's update could save the round. So the rule is the same as for a key: the command is refused without `--abandon-open-rounds`, and with it the round is abandoned. The dry run names the receipts.
 It covers a round that waits for more weight which only that bank could bring, and the key holder whose loss leaves too few. The node answers for a bank, in the preview of the order, since only it knows who has a receipt.
 A first receipt that lands between that check and the order is still stranded, and the command then warns as before. `a-quorum-that-needs-the-revoked-bank.txtar` tests this.
+
+## Checks that were made too early, or on one node's word
+
+An independent reviewer of the known bugs listed these at 52238234, from reading. The last is its L1.
+
+| what could strand a receipt | the fix | the test |
+| --- | --- | --- |
+| It lands between the check of `revoke` and the order | If the round needs the member and is empty, the command asks the node to check that in the order's own transaction. The condition travels beside the signed order, which banks of 0.1.0 must still be able to read | `TestAReceiptThatComesJustBeforeARevocationIsNotStranded` |
+| A model that could not be read was taken for one with no receipts | The command refuses, and names `--abandon-open-rounds`. A model that refuses the operator still holds nothing up | `TestARoundThatCannotBeReadIsNotTakenForEmpty` |
+| A new key counted a pending entry towards the quorum | The status counts the pending entries, and the key waits for a quorum of saved ones | `TestANewKeyWaitsForAQuorumOfSavedEntries`, `TestTheStatusCountsThePendingEntriesOfEveryGroup` |
+| One node said that the round was empty | Two must say so before the order is signed | `TestOneNodesWordThatARoundIsEmptyGetsNoOrderSigned` |
+
+**The cost.** A revocation needs the flag while a model's status cannot be read, and abandoning an empty round takes two more calls.
+
+**What is left.** The revocation's transaction guards only the first model's round, so an added model's can still get its first receipt in those milliseconds.
+And a compromised node can keep the order for a round that really is empty until a bank has a receipt, and then file it: the witnesses do not check the condition. `TestAnOrderForAnEmptyRoundVoidsNoLaterReceipt` is expected to fail. Neither has had an attempt yet.

@@ -16,9 +16,15 @@ The first `restore` failed as `unavailable`, and quoted the same advice. The sec
 
 **The cause.** The voters took a restore that most of them lacked for a ledger that had lost its disks.
 
-**The fix.** If the newest log is a restore's first, and too many voters lack it, the nodes and the status say to finish the restore, and `sealedsum recover` refuses with the same words.
-Such a log has nothing that the backup lacks, so an override could only do worse.
-**`sealedsumd override` on a node's own machine is still accepted, and still does the harm.** A tester gave it at all five nodes, with a first round above the restore's. The four again went on without the restored log, and its node exited.
-While a voter is silent, the advice is still to start it or to override, since it may have a ledger that has run.
+**The first fix** changed the advice only if no voter was silent. An independent reviewer of the known bugs showed at 52238234 that one dead node was enough: the status advised `recover --gone`, that command asked for `--first-round`, and the override then wrote a head into a ledger that the backup had not yet been written to. `sealedsumd override` did the same.
 
-**The tests** are `TestARestoreThatMostVotersLackIsToBeFinished`, and on real processes the case `nodes-that-could-not-unpack-a-backup-do-not-advise-an-override` in `lab/promises`.
+**The fix.** An override on a restore's first log can only finish that restore.
+
+- It never acts with a first round, nor if the log is in doubt. The nodes and the status then say to run the restore again, whether or not a voter is silent.
+- Giving up rounds refuses a ledger that has no head, so only a genesis writes the first.
+- `recover --gone` needs no first round for what the kit saw before the restore, since that is the restore's to bring back. If the kit has seen the restored cluster run, it refuses.
+- The same `restore` then goes on without the dead founder, once the restored ledger runs and fewer than three founders are silent.
+
+**The tests** are `TestAnOverrideOnlyFinishesARestore`, `TestARestoreThatMostVotersLackIsToBeFinished`, and on real processes `a-node-dies-in-a-restore.txtar` and the case `nodes-that-could-not-unpack-a-backup-do-not-advise-an-override` in `lab/promises`.
+
+**The cost.** If most voters die between a restore and its first election, the operator must plan a new restore, where an override was offered.
