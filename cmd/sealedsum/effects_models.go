@@ -100,8 +100,12 @@ func barredBy(next round.KeyID, orders []*policy.SignedOrder) func(round.KeyID) 
 
 // exposuresOf lists the revocations for which nodes take no more uploads under a key, once it is replaced.
 func exposuresOf(key round.KeyID, orders []*policy.SignedOrder) (revoked []round.Revocation) {
-	if before := ordersBefore(key, orders); len(before) < len(orders) && followsLetters(before) {
-		orders = orders[len(before):] // No order names the key that was dealt.
+	// No order brings in the key that was dealt, though the model's first new shape names the key that it stays under.
+	first := slices.IndexFunc(orders, func(s *policy.SignedOrder) bool { return keyOfOrder(s.Peek()) != round.KeyID{} })
+	before := ordersBefore(key, orders)
+	isDealt := len(before) == len(orders) || len(before) == first && orders[first].Peek().Reshape != nil
+	if !isDealt && followsLetters(before) {
+		orders = orders[len(before):]
 	}
 	for _, signed := range orders {
 		if o := signed.Peek(); o.ExposesKey() {

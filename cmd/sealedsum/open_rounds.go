@@ -8,7 +8,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -41,7 +40,7 @@ func mayAbandon(cmd *cobra.Command) bool {
 
 func nameRound(c *remote.Cluster, s *api.Status) string {
 	return fmt.Sprintf("round %d of model %s, with the receipts of %d banks",
-		s.OpenRound, cmp.Or(c.Model(), policy.FirstModel), s.Receipts)
+		s.NewestRound, cmp.Or(c.Model(), policy.FirstModel), s.Receipts)
 }
 
 // awaitOpenRounds returns once a new key costs no receipt, and no round can open to change that. It adds to empty the
@@ -203,33 +202,26 @@ func (s *stakes) checkKeys(cmd *cobra.Command, first *remote.Cluster, r round.Re
 		"--abandon-open-rounds", strings.Join(lost, "; and "))
 }
 
-// neededIn returns the status if a model's open round cannot publish without some bank or key holder.
+// neededIn returns the status if a model's round under way cannot publish without some bank or key holder.
 func neededIn(ctx context.Context, c *remote.Cluster, r round.Revocation) (*api.Status, error) {
-	var isNeeded bool
-	switch identity.Role(r.Role) {
-	case identity.Bank:
-		answer, err := operate.Preview(ctx, c, policy.Instruction{Revoke: &r})
-		if err != nil && !refusal.Is(err, refusal.BadRequest) { // It need not be on this model's roster.
-			return nil, err
-		}
-		isNeeded = err == nil && (answer.IsNeeded || answer.Strands > 0)
-	case identity.Holder:
-		ledger, err := operate.Snapshot(ctx, c)
-		if err != nil {
-			return nil, err
-		}
-		isNeeded = hasSeat(r, ledger) && !slices.Contains(ledger.Revoked, r) &&
-			holdersLeft(r, ledger) == ledger.BaseHolders().Threshold-1
-	}
-	if !isNeeded {
+	if r.Role != string(identity.Bank) && r.Role != string(identity.Holder) {
 		return nil, nil
 	}
+	answer, err := operate.Preview(ctx, c, policy.Instruction{Revoke: &r})
+	if refusal.Is(err, refusal.BadRequest) { // It need not be on this model's roster.
+		return nil, nil
+	} else if err != nil || !answer.IsNeeded && answer.Strands == 0 {
+		return nil, err
+	}
 	status, err := c.Status(ctx)
-	if err != nil || status.OpenRound == 0 {
+	if err != nil || !isUnderWay(status) {
 		return nil, err
 	}
 	return status, nil
 }
+
+// isUnderWay is true of a closed round too, which may still wait for its key holders.
+func isUnderWay(s *api.Status) bool { return s.Phase == round.Open || s.Phase == round.Closed }
 
 // checkNeeds is for a revocation of a bank or a key holder that an open round cannot publish without.
 func (s *stakes) checkNeeds(cmd *cobra.Command, first *remote.Cluster, r round.Revocation) error {
@@ -240,7 +232,7 @@ func (s *stakes) checkNeeds(cmd *cobra.Command, first *remote.Cluster, r round.R
 	err := readOpenRounds(cmd, first, func(ctx context.Context, c *remote.Cluster) error {
 		status, err := neededIn(ctx, c, r)
 		if status != nil && status.Receipts > 0 {
-			s.needy[cmp.Or(c.Model(), policy.FirstModel)], names = status.OpenRound, append(names, nameRound(c, status))
+			s.needy[cmp.Or(c.Model(), policy.FirstModel)], names = status.NewestRound, append(names, nameRound(c, status))
 		}
 		s.mustStayEmpty = s.mustStayEmpty || status != nil && c.First == nil && !mayAbandon(cmd)
 		return err
@@ -274,13 +266,14 @@ func abandonNeedy(
 			return nil
 		}
 		status, err := c.Status(ctx)
-		if err != nil || status.OpenRound != rounds[name] || r.Role == string(identity.Bank) && !status.NeedsUploads() {
+		if err != nil || status.NewestRound != rounds[name] || !isUnderWay(status) ||
+			r.Role == string(identity.Bank) && !status.NeedsUploads() {
 			return err
 		}
-		if err := operate.Abandon(ctx, c, status.OpenRound, fmt.Sprintf("it needs %s, which is revoked", r)); err != nil {
+		if err := operate.Abandon(ctx, c, status.NewestRound, fmt.Sprintf("it needs %s, which is revoked", r)); err != nil {
 			return fmt.Errorf("model %s has an open round that cannot publish; see 'sealedsum status': %w", name, err)
 		}
-		abandoned[name] = status.OpenRound
+		abandoned[name] = status.NewestRound
 		return nil
 	})
 }

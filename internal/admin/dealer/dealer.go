@@ -326,7 +326,9 @@ func (d *Dealer) NodeKit(dir string, node Node) error {
 }
 
 func (d *Dealer) writeSpareKit(out string, node Node, seeds []kit.LedgerPeer) error {
-	node.Config.Ledger.Seeds = append(slices.Clone(seeds), node.Config.Seed())
+	if len(node.Config.Ledger.External.Endpoints) == 0 {
+		node.Config.Ledger.Seeds = append(slices.Clone(seeds), node.Config.Seed())
+	}
 	return d.NodeKit(NodeDir(out, node.Config.Name), node)
 }
 

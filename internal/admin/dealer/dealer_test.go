@@ -210,3 +210,14 @@ func TestBanksComeFromASpreadsheetAndRequestsFromAFolder(t *testing.T) {
 		}
 	}
 }
+
+func TestASpareNodeIsDealtForAnExistingEtcd(t *testing.T) {
+	out, _, err := dealExample(t, "[node_defaults]", "[external_ledger]\nendpoints = ['https://etcd:2379']\n"+
+		"[[node]]\nname = 'reserve'\nhost = 'reserve.example.org'\nzone = 'east'\nspare = true\n[node_defaults]")
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, config, err := kit.OpenNode(NodeDir(out, "reserve")); err != nil || len(config.Ledger.Seeds) > 0 {
+		t.Errorf("the spare has the seeds %v (%v)", config.Ledger.Seeds, err)
+	}
+}

@@ -2,8 +2,10 @@ package rules
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -34,11 +36,28 @@ func (s *State) Reachable(r *round.Round) int {
 	return banks
 }
 
-// Needs reports whether the open round can publish only with a bank's update, which has yet
-// to come. A bank of a group that this view does not follow is taken to have sent none.
-func (s *State) Needs(bank round.Bank) bool {
+// Needs reports whether the round under way could publish now, and never after the revocation of a bank or a key holder.
+func (s *State) Needs(member round.Revocation) bool {
 	r := s.Current()
-	if r == nil || r.Phase != round.Open || s.Members[bank].CapIn(r.Number) == 0 {
+	switch {
+	case r == nil || s.Revoked.Has(member):
+		return false
+	case member.Role == string(identity.Bank):
+		return s.needsBank(r, round.Bank(member.Name))
+	case member.Role != string(identity.Holder) || r.Key.Holders == nil || r.KeySums != nil:
+		return false
+	}
+	// These are the holders of the round's own key, which may have been replaced since it opened.
+	left := slices.DeleteFunc(slices.Clone(r.Key.Holders.Seats), func(seat round.Seat) bool {
+		return s.Revoked.Has(round.Revocation{Role: member.Role, Name: seat.Name})
+	})
+	return len(left) == r.Key.Holders.Threshold &&
+		slices.ContainsFunc(left, func(seat round.Seat) bool { return seat.Name == member.Name })
+}
+
+// needsBank takes a bank of a group that this view does not follow to have sent no update.
+func (s *State) needsBank(r *round.Round, bank round.Bank) bool {
+	if r.Phase != round.Open || s.Members[bank].CapIn(r.Number) == 0 {
 		return false
 	}
 	receipts, others := s.ReceiptCount(r), s.Reachable(r)-1
@@ -51,7 +70,7 @@ func (s *State) Needs(bank round.Bank) bool {
 // for that when it has found that the round needs the member, and has no receipt to lose.
 func (s *State) OnlyIfEmpty(c *Change, r round.Revocation) error {
 	open := s.Current()
-	if c == nil || s.Model != "" || s.Revoked.Has(r) || open == nil || open.Phase != round.Open {
+	if c == nil || s.Model != "" || s.Revoked.Has(r) || open == nil {
 		return nil
 	}
 	if s.ReceiptCount(open) > 0 {

@@ -117,9 +117,9 @@ type Preview struct {
 	Order string `json:"order"`
 	// NeedsApproval says that it would only be proposed, since it takes two operators.
 	NeedsApproval bool `json:"needs_approval,omitempty"`
-	// IsNeeded says that the open round could never publish after a bank's revocation, even if it has no receipt yet.
+	// IsNeeded says that the round under way could never publish after the revocation, even if it has no receipt yet.
 	IsNeeded bool `json:"is_needed,omitempty"`
-	// Strands counts the receipts of an open round that could never publish after a bank's revocation.
+	// Strands counts the receipts of such a round.
 	Strands int `json:"strands,omitempty"`
 }
 
