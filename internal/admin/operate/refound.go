@@ -67,7 +67,7 @@ func Refound(
 	restored.Patience = first.Patience
 	old, head := whole.Ledger(), round.Head{Nodes: w.Plan.Nodes(), RestoredAt: w.FirstRound, Restore: w.Restore}
 	former = round.JoinAddresses(former, AddressesIn(first.Federation().Nodes))
-	if err := CheckAlone(ctx, shunning(first, addresses, w.Out()), head, former); err != nil {
+	if err := CheckAlone(ctx, shunning(first, addresses, w.OutBeforeResuming()), head, former); err != nil {
 		return nil, err
 	}
 	revocations, err := signRevocations(first.Credentials(), old, w)
