@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/sealedsum/sealedsum/internal/admin/operate"
+	"github.com/sealedsum/sealedsum/internal/admin/restore/intent"
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
@@ -101,7 +102,7 @@ func barredBy(next round.KeyID, orders []*policy.SignedOrder) func(round.KeyID) 
 // exposuresOf lists the revocations for which nodes take no more uploads under a key, once it is replaced.
 func exposuresOf(key round.KeyID, orders []*policy.SignedOrder) (revoked []round.Revocation) {
 	// No order brings in the key that was dealt, though the model's first new shape names the key that it stays under.
-	first := slices.IndexFunc(orders, func(s *policy.SignedOrder) bool { return keyOfOrder(s.Peek()) != round.KeyID{} })
+	first := slices.IndexFunc(orders, func(s *policy.SignedOrder) bool { return intent.KeyOf(s.Peek()) != round.KeyID{} })
 	before := ordersBefore(key, orders)
 	isDealt := len(before) == len(orders) || len(before) == first && orders[first].Peek().Reshape != nil
 	if !isDealt && followsLetters(before) {
