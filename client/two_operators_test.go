@@ -10,6 +10,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
+	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
@@ -152,6 +153,22 @@ func TestABankBelievesNoFinalOrderOfOneOperator(t *testing.T) {
 		shown = w.signAs(w.operator, policy.Instruction{Revoke: &revocation, Approval: approval})
 		if bank.LearnRevocations(w.Context()); !bank.Revoked().Has(revocation) {
 			w.Error("the bank has not taken two operators' revocation")
+		}
+	})
+}
+
+// Such a federation has several operators, and a genesis that says nothing of them.
+func TestOneOperatorCannotRevertAFederationFromBeforeTheRuleOfTwo(t *testing.T) {
+	if knownbug.Stands(t, "bug 631", "one operator has reverted the model") {
+		return
+	}
+	spec := specOf(3, 3, 0)
+	spec.Operators = []dealer.Operator{{Name: dealer.DefaultOperator}, {Name: "oscar"}}
+	inMemory(t, spec, func(w *world) {
+		w.play(1, 0, 1, 2)
+		w.play(2, 0, 1, 2)
+		if w.revert(1) == nil {
+			w.Fatal("one operator has reverted the model")
 		}
 	})
 }

@@ -58,7 +58,7 @@ func newBaseCommand() *cobra.Command {
 	}
 	flags.add(cmd)
 	cmd.Flags().Uint64Var(&u.Round, "round", 0,
-		"the round that the bank will submit to (default: the next after --after that was not abandoned)")
+		"the round that the bank will submit to (default: the next after --after that was not abandoned or discarded)")
 	cmd.Flags().Uint64Var(&u.Base, "after", 0, "the `round` whose result the file has, or 0 for the initial weights")
 	cmd.Flags().BoolVar(&u.KeepsGiven, "keep-given", false, "refuse to replace values that were given without this flag")
 	return cmd
@@ -91,13 +91,13 @@ func giveBankBase(ctx context.Context, flags *bankFlags, u client.Update, path s
 	return bank.GiveBase(ctx, u)
 }
 
-// roundAfter passes over rounds that were abandoned, as one is for a new key.
+// roundAfter passes over rounds that were abandoned, as one is for a new key, and those that a revert has discarded.
 func roundAfter(ctx context.Context, bank *client.Bank, n uint64) (uint64, error) {
 	status, err := bank.Status(ctx)
-	if err != nil || status.LatestPublished > n {
+	if err != nil || status.LatestPublished > n && status.BaseRound != n {
 		return n + 1, err
 	}
-	return max(n+1, status.OpenRound), nil
+	return max(n+1, status.LatestPublished+1, status.OpenRound), nil
 }
 
 // withFirstBase calls use with the weights in a model's file, or with zeros if the path is "".

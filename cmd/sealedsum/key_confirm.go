@@ -134,9 +134,23 @@ type confirmationFile struct {
 	// MayHoldKey are those who were struck off only after the newest key was made.
 	MayHoldKey []string `json:"may_hold_key,omitempty"`
 	dealer.Permit
+	// UnderOlderKeys are for a recovered ledger that lacks the newest key only since that awaits the banks' consent.
+	UnderOlderKeys []*policy.Confirmation `json:"under_older_keys,omitempty"`
+}
+
+// under returns the confirmation for a ledger that has some key.
+func (c *confirmationFile) under(key round.KeyID) *policy.Confirmation {
+	i := slices.IndexFunc(c.UnderOlderKeys, func(older *policy.Confirmation) bool { return older != nil && older.Key == key })
+	if i < 0 {
+		return c.Confirmation
+	}
+	return c.UnderOlderKeys[i]
 }
 
 func (c *confirmationFile) ofUnpublishedKey() []string {
+	if c.UnderOlderKeys != nil {
+		return []string{fmt.Sprintf("Key %s needs the banks' consent. If it has not been published, it stays unused.", c.Key)}
+	}
 	if c.Unpublished == (round.KeyID{}) {
 		return nil
 	}
@@ -182,7 +196,11 @@ func confirmKey(authorityDir string, first round.Number, id round.RestoreID) (*c
 	if err != nil {
 		return nil, err
 	}
-	return confirmWith(d, first, id, dealer.Permit{})
+	c, err := confirmWith(d, first, id, dealer.Permit{})
+	if err == nil {
+		c.UnderOlderKeys, err = d.ConfirmOlderKeys(first, id)
+	}
+	return c, err
 }
 
 func confirmWith(d *dealer.Dealer, first round.Number, id round.RestoreID, p dealer.Permit) (*confirmationFile, error) {
@@ -191,7 +209,7 @@ func confirmWith(d *dealer.Dealer, first round.Number, id round.RestoreID, p dea
 		return nil, err
 	}
 	c, err := d.ConfirmWith(first, id, p)
-	return &confirmationFile{c, operate.AddressesIn(nodes), d.MayHoldKey(), p}, err
+	return &confirmationFile{c, operate.AddressesIn(nodes), d.MayHoldKey(), p, nil}, err
 }
 
 // trialAuthority returns the authority's folder if an operator's kit still lies beside that, and otherwise "".

@@ -54,9 +54,9 @@ func newLineageCommand() *cobra.Command {
 	last := cmd.Flags().Uint64("round", 0, "the last round (default: the one that banks now train from)")
 	first := cmd.Flags().Uint64("from", 1, "leave out the `round`s before this one")
 	return clusterCommand(cmd, func(ctx context.Context, c *remote.Cluster, _ []string) (err error) {
-		n := round.Number(*last)
+		n, latest := round.Number(*last), round.Number(0)
 		if n == 0 {
-			n, err = baseRound(ctx, c)
+			n, latest, err = baseRound(ctx, c)
 		}
 		if err != nil {
 			return err
@@ -72,6 +72,16 @@ func newLineageCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if latest > n { // A revert has just discarded these.
+			_, err = c.Lineage(ctx, n+1, latest, func(m *record.Manifest, _ bool) error {
+				l.Discarded = append(l.Discarded, m.Round)
+				return state.CheckResult(m.Round, m.Hash())
+			})
+			slices.Sort(l.Discarded)
+		}
+		if err != nil {
+			return err
+		}
 		if *last != 0 { // Later orders have no part in that result.
 			l.Orders = slices.DeleteFunc(l.Orders, func(a policy.Action) bool { return a.NewestRound > n })
 		}
@@ -79,20 +89,20 @@ func newLineageCommand() *cobra.Command {
 	})
 }
 
-func baseRound(ctx context.Context, c *remote.Cluster) (round.Number, error) {
+func baseRound(ctx context.Context, c *remote.Cluster) (base, latest round.Number, err error) {
 	s, err := c.Status(ctx)
 	if err == nil {
 		err = c.ConfirmLatest(ctx, s)
 	}
 	switch {
 	case err != nil:
-		return 0, err
+		return 0, 0, err
 	case s.BaseRound == 0 && s.LatestUnknown:
-		return 0, refusal.New(refusal.NotPublished, "no round has published since a restore; name one with --round")
+		return 0, 0, refusal.New(refusal.NotPublished, "no round has published since a restore; name one with --round")
 	case s.BaseRound == 0:
-		return 0, refusal.New(refusal.NotPublished, "no round has published yet; wait for one")
+		return 0, 0, refusal.New(refusal.NotPublished, "no round has published yet; wait for one")
 	}
-	return s.BaseRound, nil
+	return s.BaseRound, s.LatestPublished, nil
 }
 
 // readLineage also holds the manifests to those that a bank has fetched.

@@ -132,7 +132,7 @@ func resume(
 	if confirmed.Warrant != nil {
 		inBackup = confirmed.Warrant.Plan.Latest[c.Model()]
 	}
-	outcome, err := operate.ResumeFrom(ctx, c, confirmed.Confirmation, inBackup)
+	outcome, err := operate.ResumeFrom(ctx, c, confirmed.under(r.ledger.BaseKey()), inBackup)
 	if err != nil {
 		return nil, err
 	}

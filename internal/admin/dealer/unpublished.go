@@ -41,6 +41,22 @@ func (d *Dealer) keepPresentLetters() error {
 	return nil
 }
 
+// ConfirmOlderKeys is for a recovery, whose own ledger shows which key is in use. It confirms each key that a restore
+// could go on under although the authority has a newer one. [Dealer.Confirm] must have come first.
+func (d *Dealer) ConfirmOlderKeys(first round.Number, id round.RestoreID) (all []*policy.Confirmation, err error) {
+	for _, key := range d.keys[:len(d.keys)-1] {
+		if d.keyInUse(policy.RestorePlan{Key: key.ID()}, policy.SetOf(d.revocations())) != key.ID() {
+			continue
+		}
+		c, err := d.ConfirmWith(first, id, Permit{inUse: key.ID()})
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, c)
+	}
+	return all, nil
+}
+
 // keyInUse is the newest key that banks take without being asked, or that the plan knows to have been published.
 // If anybody who is out may hold that one, it is the newest of all.
 func (d *Dealer) keyInUse(plan policy.RestorePlan, out round.Revocations) round.KeyID {
