@@ -157,6 +157,21 @@ func TestABankBelievesNoFinalOrderOfOneOperator(t *testing.T) {
 	})
 }
 
+func TestARevertEndsTheProposalOfAnother(t *testing.T) {
+	withTwoOperators(t, func(w *world, oscar *remote.Cluster) {
+		w.play(3, 0, 1, 2, 3)
+		old := policy.Instruction{Revert: 2}
+		old.Approval = w.propose(oscar, old)
+		w.propose(oscar, policy.Instruction{Revert: 1})
+		must.Do(w.revert(1))
+		if _, err := w.operator.Conn("node-0").Give(w.Context(), w.signAs(w.operator, old)); err == nil {
+			w.Fatal("a proposal from before the last revert has been carried out")
+		}
+		w.propose(oscar, policy.Instruction{Revert: 2})
+		must.Do(w.revert(2))
+	})
+}
+
 // Such a federation has several operators, and a genesis that says nothing of them.
 func TestOneOperatorCannotRevertAFederationFromBeforeTheRuleOfTwo(t *testing.T) {
 	if knownbug.Stands(t, "bug 631", "one operator has reverted the model") {

@@ -200,14 +200,13 @@ func (m Maker) AwaitOthers(ctx context.Context, meant []intent.State, resume pol
 		if i := slices.IndexFunc(meant, func(s intent.State) bool { return s.Model == c.Model() }); i >= 0 {
 			state = meant[i]
 		}
-		isReverted := ledger.Reverts.LastBetween(m.FirstRound-1, m.FirstRound).To != 0
 		for _, p := range ledger.Standing {
 			what, name := (&operate.Proposed{Model: c.Model(), Subject: p.Subject}).What(), p.Operator.Name
 			isOutdated := slices.ContainsFunc(state.FormerBases, func(n round.Number) bool {
 				return n != state.Base && p.Subject == policy.Instruction{Revert: n}.Subject()
 			})
 			switch {
-			case p.Subject == resume.Subject() || name == c.Credentials().Self().Name || isOutdated && isReverted:
+			case p.Subject == resume.Subject() || name == c.Credentials().Self().Name:
 			case isOutdated:
 				report.Leave(fmt.Sprintf("have %s %s", name, state.RevertOrder()),
 					fmt.Sprintf("it has proposed to %s, and your kit has seen that taken back", what), true)

@@ -20,6 +20,7 @@ import (
 
 const (
 	purposePermit   = "permit"
+	revertSubject   = "revert to the result of round"
 	maxSubjectBytes = 512
 	// maxProposals is how many one operator may have standing. A further one takes the place of its oldest.
 	maxProposals = 256
@@ -38,7 +39,7 @@ func (i Instruction) Subject() string {
 	case i.Abandon != nil && !i.Abandon.IfEmpty:
 		return fmt.Sprintf("abandon round %d", i.Abandon.Round)
 	case i.Revert != 0:
-		return fmt.Sprintf("revert to the result of round %d", i.Revert)
+		return fmt.Sprintf("%s %d", revertSubject, i.Revert)
 	case i.Unpin != 0:
 		return fmt.Sprintf("let round %d expire", i.Unpin)
 	case i.RemoveModel != "":
@@ -161,16 +162,20 @@ func (p *Policy) CheckApprovalAt(o *Order, now time.Time, restoredAt round.Numbe
 type filing struct {
 	sequence uint64
 	from     round.Number
+	isRevert bool
 }
 
-func (o *Order) filing() filing { return filing{o.Sequence(), o.from()} }
+func (o *Order) filing() filing {
+	return filing{o.Sequence(), o.from(), strings.HasPrefix(o.Propose, revertSubject)}
+}
 
 // isVoid reports whether a proposal is from before a restore or a recovery, which may have lost its withdrawal or its use.
+// That of a revert also ends with any other revert, or it would discard rounds that owe nothing to those it was about.
 func (p *Policy) isVoid(f filing, restoredAt round.Number) bool {
-	return f.from < restoredAt || f.sequence <= p.resumedAfter
+	return f.from < restoredAt || f.sequence <= p.resumedAfter || f.isRevert && f.sequence <= p.revertedAfter
 }
 
-// isRenewedBy reports whether a restore may lie between a proposal and the order that repeats it.
+// isRenewedBy reports whether a proposal may have become void before the order that repeats it.
 func (p *Policy) isRenewedBy(f filing, o *Order) bool { return p.isVoid(f, o.from()) }
 
 // Standing is a proposal that another operator may approve.
@@ -186,7 +191,7 @@ type Standing struct {
 // HasLapsed reports whether it is too old.
 func (s Standing) HasLapsed(now time.Time) bool { return now.Sub(s.Time) > ProposalLife }
 
-// StandingSince returns the proposals that a restore or a recovery with some first round has not made void.
+// StandingSince returns the proposals that are not void, after a restore or a recovery with some first round.
 func (p *Policy) StandingSince(restoredAt round.Number) []Standing {
 	return slices.DeleteFunc(slices.Clone(p.Standing), func(s Standing) bool { return p.isVoid(s.filed, restoredAt) })
 }

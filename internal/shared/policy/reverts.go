@@ -111,6 +111,7 @@ func (p *Policy) decideRevert(o *Order) (effect, error) {
 	}
 	return func(p *Policy) {
 		p.Reverts = append(p.Reverts, Revert{o.Revert, o.from(), p.hasLostSince(next, o.At)})
+		p.revertedAfter = uint64(len(p.Orders))
 		if _, isGivenUp := p.Gaps.Of(o.At.Newest); o.GivesUp(o.At.Newest) && !isGivenUp {
 			p.giveUp(o.At.Newest, fmt.Sprintf("%s has reverted the model to round %d", o.Operator, o.Revert))
 		}
