@@ -196,6 +196,8 @@ type wholeNodes struct {
 	awaitLogs func(context.Context, int64) bool
 	// isThirdMute keeps node-3 from saying which results it holds.
 	isThirdMute atomic.Bool
+	// isCut, if set, says whether one node's calls to another fail.
+	isCut atomic.Pointer[func(from, to round.NodeName) bool]
 
 	mu      sync.Mutex
 	running map[round.NodeName]*Node
@@ -468,6 +470,9 @@ type directPeers struct {
 
 func onNode[T any](p directPeers, to round.Node, call func(*Node) (T, error)) (none T, _ error) {
 	time.Sleep(time.Millisecond)
+	if isCut := p.x.isCut.Load(); isCut != nil && to.Name != p.self && (*isCut)(p.self, to.Name) {
+		return none, errors.New("no answer")
+	}
 	n, err := p.x.node(to.Name)
 	if err != nil {
 		return none, err

@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 )
 
@@ -71,6 +72,28 @@ func TestAFullPortClosesAnIdleConnectionAndSparesAHandshake(t *testing.T) {
 			if isClosed := c.SetDeadline(time.Time{}) == io.ErrClosedPipe; isClosed != (i == 1) {
 				t.Errorf("connection %d is closed: %v", i, isClosed)
 			}
+		}
+	})
+}
+
+// A bank's wait for a manifest counts as a busy connection, though it waits for the very callers that it keeps out.
+func TestBanksThatWaitForAResultKeepNoNodeOut(t *testing.T) {
+	if knownbug.Stands(t, "bug 634", "no other caller gets in") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		port := new(pipePort)
+		limited, accepted := Limit(port, 4), 0
+		time.AfterFunc(time.Minute, func() { close(limited.(*limitedListener).closed) })
+		for ; accepted < 5; accepted++ {
+			_, far := net.Pipe()
+			port.next = callerConn{far, "10.0.0.1"}
+			conn, err := limited.Accept()
+			if err != nil {
+				t.Fatalf("%d banks wait, and no other caller gets in", accepted)
+			}
+			Trust(conn)
+			ConnState(conn, http.StateActive)
 		}
 	})
 }
