@@ -61,29 +61,20 @@ func TestARoundGoesOnBesideTwoReplicasThatCannotCallOut(t *testing.T) {
 	})
 }
 
-// fillWithUnfinishedUploads has all banks begin at once, as after a restart, on disks that hold a third of them.
-// One after another, they would all fit.
-func fillWithUnfinishedUploads(t *testing.T, test func(x *wholeNodes)) {
-	const banks = 60
-	withWholeNodes(t, clusterShape{nodes: 3, banks: banks, quorum: banks, diskBytes: 20 * updateBytes}, func(x *wholeNodes) {
-		for _, disk := range x.disks {
-			disk.writeTime = 100 * time.Millisecond
-		}
-		var wg sync.WaitGroup
-		for i := range banks {
-			wg.Go(func() { x.within(3*time.Minute, func() bool { return x.submit(1, i) == nil }) })
-		}
-		wg.Wait()
-		test(x)
-	})
-}
-
+// All banks begin at once, as after a restart, on disks that hold a third of their updates.
 func TestUploadsThatAreLetInTogetherCanAllFinish(t *testing.T) {
 	if knownbug.Stands(t, "bug 632", "the round does not publish") {
 		return
 	}
-	fillWithUnfinishedUploads(t, func(x *wholeNodes) {
-		if !x.within(time.Minute, func() bool { return x.state().Latest == 1 }) {
+	const banks = 60
+	shape := clusterShape{nodes: 3, banks: banks, quorum: banks, diskBytes: 20 * updateBytes}
+	shape.before = func(x *wholeNodes) {
+		for _, disk := range x.disks {
+			disk.writeTime = 100 * time.Millisecond
+		}
+	}
+	withWholeNodes(t, shape, func(x *wholeNodes) {
+		if !x.publishesDespite(func(_, _ round.NodeName) bool { return false }, banks) {
 			x.Fatalf("the round does not publish\n%s", x.describe())
 		}
 	})

@@ -63,7 +63,21 @@ func (s *State) needsBank(r *round.Round, bank round.Bank) bool {
 	receipts, others := s.ReceiptCount(r), s.Reachable(r)-1
 	own, _ := s.ReceiptOf(r.Number, bank)
 	lacksQuorum := receipts < r.Quorum && others == r.Quorum-1
-	return own == nil && (lacksQuorum || receipts == others && s.AwaitsWeight(r))
+	return own == nil && (lacksQuorum || receipts == others && s.AwaitsWeight(r) || s.needsWeightOf(r, bank))
+}
+
+// needsWeightOf reports whether the heaviest update can come within its portion only with a bank's. The best that
+// each missing bank can do for that is to weigh as much as the heaviest, or else its cap.
+func (s *State) needsWeightOf(r *round.Round, bank round.Bank) bool {
+	terms, without := round.Terms{LargestPortion: r.LargestPortion}, s.knownWeights(r)
+	for name, m := range s.Members {
+		if receipt, isKnown := s.ReceiptOf(r.Number, name); isKnown && receipt == nil && name != bank {
+			without.Total += min(m.CapIn(r.Number), without.Heaviest)
+		}
+	}
+	with := without
+	with.Total += min(s.Members[bank].CapIn(r.Number), with.Heaviest)
+	return !terms.MetBy(without) && terms.MetBy(with)
 }
 
 // OnlyIfEmpty makes a revocation's change fail if the first model's open round has an entry. An operator's command asks
