@@ -68,17 +68,16 @@ func (d *Draft) findPrevious(ctx context.Context) (isEncrypted bool, _ error) {
 	if sound == d.newest() {
 		return isEncrypted, nil
 	}
-	// A run that read the newest catalogue before it was damaged may be pruning any object but a manifest.
+	// A run that read the newest catalogue before it was damaged may be pruning any object but a manifest's last copy.
 	d.previous.Files = slices.DeleteFunc(d.previous.Files, func(f file) bool { return !isManifest(f.Path) })
 	objects, err := d.store.list(ctx, "files")
 	for _, o := range objects {
 		if !ownObject.MatchString(o.name) || o.number() <= sound || o.number() > d.newest() {
 			continue
 		}
-		name, isSealed := strings.CutSuffix(strings.SplitN(o.name, "/", 3)[2], ".age")
-		isEncrypted = isEncrypted || isSealed
-		if isManifest(name) {
-			d.unlisted = append(d.unlisted, strings.TrimSuffix(name, filepath.Ext(name)))
+		isEncrypted = isEncrypted || strings.HasSuffix(o.name, ".age")
+		if isManifest(o.name) {
+			d.unlisted = append(d.unlisted, pathOf(o.name))
 		}
 	}
 	return isEncrypted, err
