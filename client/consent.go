@@ -86,51 +86,80 @@ func (b *Bank) checkConsent(shape *policy.OrderedShape) error {
 	return consents[len(consents)-1].Admit(shape.Plan)
 }
 
-// checkStaysLocal refuses a round that shares a tensor which an earlier shape kept at the bank, unless the bank has
-// consented. Its updates have such tensors, so one operator could otherwise have a private layer sent.
-func (b *Bank) checkStaysLocal(n round.Number) error {
-	name, layout := cmp.Or(b.cluster.Model(), policy.FirstModel), b.layoutIn(n)
-	accepted := b.choices.get().AcceptedShares[name]
-	exposed := layout.SharesLocalOf(b.kit.Federation.Model, accepted)
+// layoutsUpTo returns the layouts that the model has had, and last that of round n. It has any that a restore has
+// lost, and none that was replaced before it had a round.
+func (b *Bank) layoutsUpTo(n round.Number) ([]model.Layout, error) {
 	lost, err := b.state.LostShapes()
-	if err != nil {
-		return err
-	}
-	for _, shape := range slices.Concat(b.shapes.all(), lost) {
-		if exposed == nil && shape.From <= n {
-			exposed = layout.SharesLocalOf(shape.Layout, accepted)
+	shapes, layouts := b.shapes.all(), []model.Layout{b.kit.Federation.Model}
+	var had []policy.OrderedShape
+	for i, shape := range shapes {
+		if i+1 == len(shapes) || shapes[i+1].From > shape.From {
+			had = append(had, shape)
 		}
 	}
-	if exposed == nil {
-		return nil
-	}
-	return refusal.New(refusal.Terms, "round %d would share %s, which used to stay at the bank; if the banks have "+
-		"agreed to that, run 'sealedsum model accept --kit KIT %s --share PATTERN', and otherwise tell them",
-		n, model.Some(exposed), name)
-}
-
-// checkRoles refuses a round whose outer optimizer would step other tensors than the bank has agreed to.
-func (b *Bank) checkRoles(n round.Number) error {
-	if b.planIn(n).OuterRate == 0 {
-		return nil
-	}
-	name, layouts := cmp.Or(b.cluster.Model(), policy.FirstModel), []model.Layout{b.kit.Federation.Model}
-	for _, shape := range b.shapes.all() {
-		if shape.From <= n {
+	had = slices.Concat(lost, had)
+	slices.SortStableFunc(had, func(a, b policy.OrderedShape) int { return cmp.Compare(a.From, b.From) })
+	for _, shape := range had {
+		if shape.From <= max(n, 1) {
 			layouts = append(layouts, shape.Layout)
 		}
 	}
-	changed := b.choices.get().AcceptedRoles[name].Unagreed(layouts)
-	tensors, effect, flag := changed.Buffers, "leave out", "--buffer"
-	if tensors == nil {
-		tensors, effect, flag = changed.Trained, "begin to step", "--trained"
+	if len(lost) > 0 {
+		layouts = append(layouts, b.layoutIn(n))
 	}
-	if tensors == nil {
-		return nil
+	return layouts, err
+}
+
+// Opening is a new shape that has begun to share some tensors, while others had stayed at the bank.
+type Opening struct {
+	Shared []string `json:"shared"`
+	Kept   []string `json:"kept"`
+}
+
+// OpeningsIn returns the openings up to a round to which the bank has not consented. [Bank.Submit] compares their
+// names. A caller that knows other names for a tensor must not send a kept one as a shared one.
+func (b *Bank) OpeningsIn(number uint64) (openings []Opening, _ error) {
+	layouts, err := b.layoutsUpTo(round.Number(number))
+	if err == nil {
+		err = b.choices.read()
 	}
-	return refusal.New(refusal.Terms, "in round %d the outer optimizer would %s %s; if the banks have agreed to that, "+
-		"run 'sealedsum model accept --kit KIT %s %s PATTERN', and otherwise tell them",
-		n, effect, model.Some(tensors), name, flag)
+	for _, o := range model.Openings(layouts, b.choices.get().AcceptedShares[b.modelName()]) {
+		openings = append(openings, Opening(o))
+	}
+	return openings, err
+}
+
+func (b *Bank) modelName() string { return cmp.Or(b.cluster.Model(), policy.FirstModel) }
+
+// checkTensorsAgreed refuses a round for whose layout the bank must first consent. It looks at no value, so that an
+// operator learns nothing from it.
+func (b *Bank) checkTensorsAgreed(n round.Number) error {
+	layouts, err := b.layoutsUpTo(n)
+	if err != nil {
+		return err
+	}
+	if b.layoutIn(n).IsSealed() {
+		return refusal.New(refusal.Terms, "%v", model.ErrSealed)
+	}
+	choices, name := b.choices.get(), b.modelName()
+	refuse := func(flag, change string, tensors []string) error {
+		if tensors == nil {
+			return nil
+		}
+		return refusal.New(refusal.Terms, "%s; if the banks have agreed to that, run 'sealedsum model accept --kit KIT "+
+			"%s %s PATTERN', and otherwise tell them", fmt.Sprintf(change, n, model.Some(tensors)), name, flag)
+	}
+	roles, stepped := choices.AcceptedRoles[name], model.Roles{}
+	if b.planIn(n).OuterRate != 0 {
+		stepped = roles.Unagreed(layouts)
+	}
+	return cmp.Or(
+		refuse("--share", "round %d would share %s, which used to stay at the bank",
+			model.Exposed(model.Openings(layouts, choices.AcceptedShares[name]))),
+		refuse("--buffer", "in round %d the outer optimizer would leave out %s", stepped.Buffers),
+		refuse("--trained", "in round %d the outer optimizer would begin to step %s", stepped.Trained),
+		refuse("--restrict", "round %d makes %s non-negative, constant or tied, so operators would see which banks' "+
+			"values fit that", roles.Restricts(layouts)))
 }
 
 // newestAgreedShape returns the newest shape up to round n that the bank would encrypt for, or nil.

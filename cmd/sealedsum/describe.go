@@ -54,6 +54,12 @@ func newDescribeCommand() *cobra.Command {
 			}
 			areDifferences, hasOuter := bank.DifferencesIn(number)
 			result["differences"], result["outer"], result["buffers"] = areDifferences, hasOuter, buffersOf(bank, number)
+			openings, err := bank.OpeningsIn(number)
+			if err != nil {
+				return err
+			} else if openings != nil {
+				result["openings"] = openings
+			}
 			if digest != "" {
 				result["initial_digest"] = digest
 			}

@@ -57,7 +57,7 @@ func (p *shapePlanner) warn(warning string) {
 
 // plan takes what the limits leave out from the model that c and its ledger are about, and so the room for more banks.
 func (p *shapePlanner) plan(c *remote.Cluster, ledger *policy.Snapshot, quorum int) (policy.Shape, error) {
-	cmd, shape := p.cmd, policy.Shape{Layout: p.survey.Layout}
+	cmd, shape := p.cmd, policy.Shape{Layout: p.survey.Layout.Sealed(c.Federation().LayoutSecret)}
 	present, err := keyPlanOf(cmd.Context(), c)
 	if err != nil {
 		return shape, err

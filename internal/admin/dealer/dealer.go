@@ -19,6 +19,7 @@
 package dealer
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -165,6 +166,8 @@ func deal(spec Spec, out string) (*ckks.Key, error) {
 func write(spec Spec, key *ckks.Key, genesis policy.Genesis, out string) error {
 	federation := spec.public()
 	federation.Genesis, federation.Plan = genesis.Hash(), key.Plan().Request
+	federation.LayoutSecret = make([]byte, 32)
+	_, _ = rand.Read(federation.LayoutSecret) // It never fails.
 	federation.Founding = kit.Founding{Banks: len(spec.Banks), Expires: spec.Federation.notAfter()}
 	authority, err := spec.authority()
 	if err != nil {
@@ -249,12 +252,12 @@ func Add(spec Spec, out, name string) (string, error) {
 
 // Dealer admits further members to a federation that exists, and writes to those that it has.
 type Dealer struct {
-	dir            string
-	authority      *identity.Authority
-	federationJSON []byte
-	federation     round.Hash
-	genesis        policy.Genesis // without its founders
-	keys           []generation   // oldest first
+	dir        string
+	authority  *identity.Authority
+	dealt      kit.Federation
+	federation round.Hash
+	genesis    policy.Genesis // without its founders
+	keys       []generation   // oldest first
 
 	// notAfter is when the certificates of new members expire, and edition is that of their letters.
 	notAfter time.Time
@@ -290,12 +293,8 @@ func Open(authorityDir string) (*Dealer, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := &Dealer{dir: authorityDir, authority: authority, federation: federation.Genesis}
+	d := &Dealer{dir: authorityDir, authority: authority, dealt: federation, federation: federation.Genesis}
 	d.edition = sync.OnceValues(d.nextEdition)
-	d.federationJSON, err = federation.Encode()
-	if err != nil {
-		return nil, err
-	}
 	d.genesis, err = kit.ReadGenesis(authorityDir)
 	if err != nil {
 		return nil, err

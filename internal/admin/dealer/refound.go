@@ -26,21 +26,13 @@ func Refound(spec Spec, out string) error {
 	if _, err := os.Lstat(NodeDir(out, "")); err == nil {
 		return fmt.Errorf("%s holds the old nodes' kits: move it away", NodeDir(out, ""))
 	}
-	federation, err := kit.ReadFederation(AuthorityDir(out))
-	if err != nil {
-		return err
-	}
 	if err := d.checkNoneIsStruckOff(spec.Nodes); err != nil {
 		return err
 	}
 	if err := d.noteFormerNodes(); err != nil {
 		return err
 	}
-	federation.Nodes = spec.public().Nodes
-	d.federationJSON, err = federation.Encode()
-	if err != nil {
-		return err
-	}
+	d.dealt.Nodes = spec.public().Nodes
 	d.notAfter = spec.Federation.notAfter()
 	genesis := d.genesis
 	genesis.Nodes, genesis.Refounded = spec.founders(), true
@@ -60,7 +52,7 @@ func Refound(spec Spec, out string) error {
 			return err
 		}
 	}
-	if err := kit.SetNodes(AuthorityDir(out), federation.Nodes); err != nil {
+	if err := kit.SetNodes(AuthorityDir(out), d.dealt.Nodes); err != nil {
 		return err
 	}
 	if err := durable.Rename(NodeDir(draft, ""), NodeDir(out, "")); !errors.Is(err, fs.ErrNotExist) {

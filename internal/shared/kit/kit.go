@@ -46,6 +46,8 @@ type Federation struct {
 	Model   model.Layout `json:"model"`
 	Terms   Terms        `json:"terms"`
 	Nodes   []Address    `json:"nodes"`
+	// LayoutSecret is that of [model.Layout.Sealed]. A federation that 0.1.0 dealt has none.
+	LayoutSecret []byte `json:"layout_secret,omitempty"`
 	// TwoOperators is as in the genesis.
 	TwoOperators bool `json:"two_operators,omitempty"`
 	// Zones has the nodes' zones by their names, so that a bank passes over a silent site even in its first call.
@@ -66,6 +68,12 @@ type Federation struct {
 	AcceptedRoles map[string]model.Roles `json:"accepted_roles,omitempty"`
 	// Founding says how many banks were dealt first, and when their first certificates expire.
 	Founding Founding `json:"founding,omitzero"`
+}
+
+// Public returns what nodes, key holders and readers may know.
+func (f Federation) Public() Federation {
+	f.Model, f.LayoutSecret = f.Model.Sealed(f.LayoutSecret), nil
+	return f
 }
 
 // AsksForLowBits reports whether a bank shortens its downloads, which tells nodes whether the average has moved far.
@@ -197,7 +205,8 @@ func open(dir, spare string) (*Kit, error) {
 func (k *Kit) ForModel(origin *policy.Origin) *Kit {
 	scoped := *k
 	scoped.Credentials = k.Credentials.ForModel(origin.Name)
-	scoped.Federation.Genesis, scoped.Federation.Model = origin.Shape.Order, origin.Shape.Layout
+	scoped.Federation.Genesis = origin.Shape.Order
+	scoped.Federation.Model = origin.Shape.Layout.Opened(k.Federation.LayoutSecret)
 	scoped.Federation.InitialDigest = origin.InitialDigest
 	return &scoped
 }

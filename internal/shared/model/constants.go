@@ -8,6 +8,7 @@ import (
 	"hash/crc32"
 	"io"
 	"math"
+	"slices"
 	"strings"
 )
 
@@ -100,7 +101,8 @@ func (h *Header) checkConstant(r io.Reader, e entry, l Layout) error {
 		}
 		d.add(values[:count])
 	}
-	if !strings.Contains(t.Constant, fmt.Sprintf("%08x", d[0])) {
+	// Any more checksums would let an operator test many guesses at once.
+	if !slices.Contains(strings.SplitN(t.Constant, " ", len(constantTypes)), fmt.Sprintf("%08x", d[0])) {
 		return fmt.Errorf("it was taken for a constant, so it is never averaged, but it has changed. An operator "+
 			"settles that in 'sealedsum model reshape': with --share %[1]s if it is trained, or else with --local %[1]s",
 			e.name)

@@ -226,7 +226,7 @@ func TestOnlyAConstantIsSharedWithoutConsent(t *testing.T) {
 		{Name: "mask", Local: true, Constant: "0"},
 	}
 	now := Layout{{Name: "bn.running_mean"}, {Name: "head"}, {Name: "mask"}}
-	if got := now.SharesLocalOf(earlier, nil); !slices.Equal(got, []string{"bn.running_mean", "head"}) {
+	if got := Exposed(Openings([]Layout{earlier, now}, nil)); !slices.Equal(got, []string{"bn.running_mean", "head"}) {
 		t.Error(got)
 	}
 }

@@ -357,24 +357,6 @@ func (c Choice) decide(entries map[string]entry) (isLocal map[string]bool, err e
 	return isLocal, nil
 }
 
-// SharesLocalOf returns the tensors that l shares and an earlier layout kept at the bank, unless a pattern names them.
-func (l Layout) SharesLocalOf(earlier Layout, patterns []string) (names []string) {
-	wasLocal := map[string]bool{}
-	for _, t := range earlier {
-		// A constant had the founder's values, and so was no bank's secret. A statistic may have been measured since.
-		if t.Role() == Local || t.Local && t.IsStatistic() {
-			wasLocal[plainName(t.Name)] = true
-		}
-	}
-	for _, t := range l.Shared() {
-		isNamed := slices.ContainsFunc(patterns, func(pattern string) bool { return matches(pattern, t.Name) })
-		if wasLocal[plainName(t.Name)] && !isNamed {
-			names = append(names, t.Name)
-		}
-	}
-	return names
-}
-
 // plainName leaves out the parts that PyTorch's wrappers add to a name, since the Python package ignores those.
 func plainName(name string) string {
 	isWrapper := func(part string) bool { return part == "module" || part == "_orig_mod" }

@@ -105,6 +105,12 @@ class Roles:
             found[name] = first
         return found
 
+    def all_names(self, names: Iterable[str]) -> set[str]:
+        """Returns each of the model's tensors that one of the federation's names could stand for."""
+        plain = set(map(_tensors.plain_name, names))
+        known = [*((name, [name]) for name in self.tensors), *self.aliases.items()]
+        return {one for name, own in known if _tensors.plain_name(name) in plain for one in own}
+
     def is_learned(self, name: str) -> bool:
         """Counters and running statistics are not learned: a few batches make them again."""
         return _tensors.is_continuous(self.tensors[name]) and self.of[name] is not Role.STATISTIC

@@ -14,7 +14,7 @@ from sealedsum._roles import Role, Roles
 from sealedsum._stream import BFLOAT16
 from sealedsum._tensors import Patterns, Tensors
 from sealedsum._values import Base, Block, Values
-from sealedsum.errors import BadUpdate
+from sealedsum.errors import BadUpdate, Terms
 
 BFLOAT16_EPSILON = 2**-7
 
@@ -48,6 +48,17 @@ class Sharing:
         for name in sorted(untied & self.names.keys()):
             if (twin := first.setdefault(min(self.names[name]), name)) != name:
                 raise BadUpdate(f'"{twin}" and "{name}" are tied here, and not in the founder\'s model')
+
+    def check_consent(self, openings: list[dict[str, list[str]]]) -> None:
+        """Refuses a tensor that has stayed at the bank, and that a new shape asks for by another name."""
+        for opening in openings:
+            kept = self._roles.all_names(opening["kept"])
+            for name in opening["shared"]:
+                if same := kept.intersection(self.names.get(name, ())):
+                    raise Terms(
+                        f'a new shape would share "{min(same)}", which used to stay at the bank; if the '
+                        f"banks have agreed to that, run 'sealedsum model accept' with --share {name}"
+                    )
 
     def with_role(self, *roles: Role) -> list[str]:
         """Returns the layout's names for the shared tensors that have one of these roles."""

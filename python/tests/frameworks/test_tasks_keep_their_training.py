@@ -1,6 +1,7 @@
 """A task of Flower or FLARE fails, before it sends anything, if it would undo a script's training."""
 
 from collections.abc import Callable
+from pathlib import Path
 from typing import Any
 
 import numpy as np
@@ -11,7 +12,7 @@ import sealedsum
 from sealedsum import LocalCluster
 from sealedsum._site import Options, Task
 from sealedsum._untrained import Untrained
-from support import PATIENCE_S
+from support import PATIENCE_S, command
 
 WEIGHT = np.arange(6, dtype=np.float32).reshape(2, 3) / 8
 
@@ -101,3 +102,18 @@ def test_a_task_whose_training_is_in_no_round_has_no_receipt() -> None:
         first, second = (task(cluster, {"base": WEIGHT}) for _ in range(2))
         first.submit({"base": WEIGHT + 1}, 1)
         assert second.submit({"base": WEIGHT + 2}, 1) is None
+
+
+def test_a_private_tensor_is_not_sent_under_the_name_of_its_twin(tmp_path: Path) -> None:
+    head = WEIGHT + 1
+    initial = {"base": WEIGHT, "head": head, "twin": head}
+    options = Options(shared="*", clip=False, max_lag=0, wait=PATIENCE_S, optimizer=None)
+    sealedsum.write_founding_file({"base": WEIGHT, "twin": head}, tmp_path / "shape")
+    with sealedsum.local_cluster({"base": WEIGHT, "head": head}, banks=1, local="head") as cluster:
+        (bank,) = cluster.banks()
+        command("model", "reshape", "--kit", cluster.operator_kit, "default", tmp_path / "shape")
+        bank.submit({"base": WEIGHT + 1}, round=1, after=0, weight=1)
+        with pytest.raises(sealedsum.Terms, match=r'share "head".*--share twin'):
+            Task(bank, Untrained(initial, untied=True), 1, options, restore=True)
+        command("model", "accept", "--kit", bank.kit, "default", "--share", "twin")
+        Task(bank, Untrained(initial, untied=True), 1, options, restore=True)
