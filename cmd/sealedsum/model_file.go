@@ -17,7 +17,7 @@ import (
 func addChoiceFlags(cmd *cobra.Command) *model.Choice {
 	choice := new(model.Choice)
 	cmd.Flags().StringArrayVar(&choice.Local, "local", nil,
-		"keep these `tensors` at each bank, besides integer buffers, running statistics and masks: "+
+		"keep these `tensors` at each bank, such as running statistics and masks: "+
 			"a name, a module or a pattern with *; may be repeated")
 	cmd.Flags().StringArrayVar(&choice.Share, "share", nil,
 		"average these `tensors`, although they look like running statistics or masks; may be repeated")
@@ -33,6 +33,9 @@ func addChoiceFlags(cmd *cobra.Command) *model.Choice {
 func surveyFile(cmd *cobra.Command, path string, choice model.Choice) (*model.Survey, error) {
 	choice.HasBound = cmd.Flags().Changed("bound") && !cmd.Flags().Changed("differences")
 	survey, err := dealer.SurveyFile(path, choice)
+	if err == nil {
+		err = dealer.CheckStated(path, survey)
+	}
 	if err != nil {
 		return nil, err
 	}

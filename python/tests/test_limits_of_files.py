@@ -18,9 +18,22 @@ def average_of(first: Model, *updates: Model, named: bool = False, **stated: Any
         return bank.fetch(1, wait=PATIENCE_S).tensors
 
 
-def test_unrelated_vectors_are_averaged_as_measurements_unless_the_banks_name_their_starts() -> None:
+def test_unrelated_models_are_refused_though_no_bank_names_its_start() -> None:
+    models = [{"w": np.random.default_rng(seed).normal(0, 0.02, 1000)} for seed in range(3)]
+    with pytest.raises(sealedsum.BadUpdate):
+        average_of(*models)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the rest of bug 248")
+def test_unrelated_models_are_refused_though_the_founders_file_has_zeros() -> None:
+    models = [{"w": np.random.default_rng(seed).normal(0, 0.02, 1000)} for seed in range(2)]
+    with pytest.raises(sealedsum.BadUpdate):
+        average_of({"w": np.zeros(1000)}, *models)
+
+
+def test_unrelated_vectors_are_averaged_if_the_founder_states_that_they_are_measurements() -> None:
     first, *updates = ({"w": np.random.default_rng(seed).normal(0, 0.02, 1000)} for seed in range(3))
-    assert_close(average_of(first, *updates), average(updates, [1, 1]))
+    assert_close(average_of(first, *updates, statement={"start": "independent"}), average(updates, [1, 1]))
     with pytest.raises(sealedsum.BadUpdate, match="same initial weights"):
         average_of(first, *updates, named=True)
 
@@ -41,7 +54,7 @@ def test_a_triangle_that_may_be_trained_stops_the_founding() -> None:
         average_of(weights | {"gate": np.tril(np.ones((4, 4)))}, weights, weights)
 
 
-def test_the_statistics_of_a_whole_layer_are_averaged_only_if_they_are_stated_to_be_trained() -> None:
+def test_trained_statistics_of_a_whole_layer_are_averaged() -> None:
     rest: Model = {
         "bn.weight": np.ones(2),
         "bn.bias": np.zeros(2),
@@ -49,14 +62,18 @@ def test_the_statistics_of_a_whole_layer_are_averaged_only_if_they_are_stated_to
         "bn.num_batches_tracked": np.array(0),
     }
     models = [rest | {"bn.running_mean": np.full(2, mean)} for mean in (0.0, 1.0, 3.0)]
-    np.testing.assert_array_equal(average_of(*models)["bn.running_mean"], 3)  # The last bank's own.
-    stated = average_of(*models, statement={"roles": {"bn.running_mean": "trained"}})
+    with pytest.raises(sealedsum.BadRequest, match=r"--local '\*.running_mean' --local '\*.running_var'"):
+        average_of(*models)
+    np.testing.assert_array_equal(average_of(*models, local="*.running_*")["bn.running_mean"], 3)  # Its own.
+    stated = average_of(*models, statement={"roles": {"bn.running_mean": "trained"}}, local="*_var")
     np.testing.assert_allclose(stated["bn.running_mean"], 2, atol=1e-4)
 
 
-def test_an_update_may_leave_out_a_mask_unless_that_is_stated_to_be_trained() -> None:
+def test_an_update_that_leaves_out_a_trained_mask_is_refused() -> None:
     weights: Model = {"w": np.ones(2)}
     models = weights | {"gate_mask": np.tril(np.ones((4, 4)))}, weights, weights
-    assert_close(average_of(*models), weights)
+    with pytest.raises(sealedsum.BadRequest, match="--local 'gate_mask'"):
+        average_of(*models)
+    assert_close(average_of(*models, local="gate_mask"), weights)
     with pytest.raises(sealedsum.BadUpdate, match="gate_mask"):
         average_of(*models, statement={"roles": {"gate_mask": "trained"}})

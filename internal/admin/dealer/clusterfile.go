@@ -287,7 +287,7 @@ func (c *clusterFile) federation() Federation {
 		if err != nil {
 			c.refuse("federation.model: %w", err)
 		} else {
-			f.Model, f.HasZeros = f.Survey.Layout, f.Survey.HasZeros
+			f.Model, f.HasZeros, f.modelFile = f.Survey.Layout, f.Survey.HasZeros, c.path(t.Model)
 		}
 	} else if t.Local != nil || t.Share != nil || t.Statement != "" {
 		c.refuse("federation.statement, federation.local and federation.share name tensors of federation.model, so set that")

@@ -26,12 +26,21 @@ func SurveyFile(path string, choice model.Choice) (*model.Survey, error) {
 		read = surveyStored
 	}
 	survey, err := read(path, choice)
+	return survey, inModelFile(path, err)
+}
+
+// CheckStated refuses to found a model that keeps some tensor at the bank by a guess.
+func CheckStated(path string, survey *model.Survey) error {
+	return inModelFile(path, survey.CheckStated())
+}
+
+func inModelFile(path string, err error) error {
 	if ambiguous, is := errors.AsType[*model.AmbiguousError](err); is {
-		return nil, refusal.New(refusal.BadRequest, "%s: %v%s", path, err, offerDraft(path, ambiguous.Draft()))
+		return refusal.New(refusal.BadRequest, "%s: %v%s", path, err, offerDraft(path, ambiguous.Draft()))
 	} else if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+		return fmt.Errorf("%s: %w", path, err)
 	}
-	return survey, nil
+	return nil
 }
 
 // offerDraft writes a statement beside a model, or else among the temporary files, and says so. It replaces no file.
@@ -83,6 +92,14 @@ func surveyPipe(path string, choice model.Choice) (*model.Survey, error) {
 	}
 	defer pipe.Close()
 	return model.NewSurvey(pipe, choice)
+}
+
+// CheckStated is the function of that name for a cluster file's model. Only a first deal needs it.
+func (f Federation) CheckStated() error {
+	if f.Survey == nil {
+		return nil
+	}
+	return CheckStated(f.modelFile, f.Survey)
 }
 
 // CheckTolerance refuses to found a federation on a coarse tolerance that nobody has written down.

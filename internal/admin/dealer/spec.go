@@ -44,7 +44,8 @@ type Federation struct {
 	Name  string
 	Model model.Layout
 	// Survey is that of the model's file, if a cluster file names one.
-	Survey *model.Survey
+	Survey    *model.Survey
+	modelFile string
 	// WholeDownloads is the one in kit.Federation.
 	WholeDownloads *bool
 	// InitialDigest is the one in kit.Federation.

@@ -104,6 +104,14 @@ func (l Layout) noteStarts(looks map[string]*look, present Layout) {
 			}
 		}
 	}
+	isSampled := count > 0
+	for i, t := range l { // Any other model that begins with small random values may be trained too.
+		start := looks[t.Name].start
+		isWanted := present == nil && !isSampled && t.Role() == Trained && t.Dtype == "" && t.TiedTo == ""
+		if isWanted && start != nil && start.Size < largestOfNetwork && count < mostSamples {
+			l[i].Start, count = start, count+1
+		}
+	}
 	for i, t := range l {
 		if before, _ := present.find(t.Name); !t.Local && !added[t.Name] {
 			l[i].Start = before.Start

@@ -11,6 +11,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strings"
 )
 
 // StatementKey is the entry of a file's metadata that has its [Statement].
@@ -109,19 +110,44 @@ func (h *Header) listedBuffers() (names []string, err error) {
 }
 
 // AmbiguousError stops the founding of a model until somebody has stated the roles of some tensors.
-type AmbiguousError struct{ Tensors []string }
+type AmbiguousError struct {
+	Tensors []string
+	// Likely has the roles that they seem to have, if there are such.
+	Likely map[string]Role
+}
 
 func (e *AmbiguousError) Error() string {
+	if e.Likely != nil {
+		return fmt.Sprintf("these look like running statistics or constants, but the file does not show that they are "+
+			"not trained: %s. To keep them at each bank, give%s. To average one, name it with --share "+
+			"(local and share in a cluster file or in Python)", Some(e.Tensors), e.localFlags())
+	}
 	return fmt.Sprintf("the file does not show whether these are trained, or are running statistics or constants: %s. "+
 		"Give each its role: name it with --share to average it, or with --local to keep it at each bank "+
 		"(share and local in a cluster file or in Python)", Some(e.Tensors))
 }
 
-// Draft returns a statement in which only the roles remain to be written.
+// localFlags names the tensors by the last parts of their names, which repeat in every layer.
+func (e *AmbiguousError) localFlags() string {
+	flags := map[string]bool{}
+	for _, name := range e.Tensors {
+		if i := strings.LastIndexAny(name, "./"); i >= 0 && (isStatistic(name) || tableName.MatchString(name)) {
+			name = "*" + name[i:]
+		}
+		flags[fmt.Sprintf(" --local '%s'", name)] = true
+	}
+	const most = 6
+	if all := slices.Sorted(maps.Keys(flags)); len(all) > most {
+		return strings.Join(all[:most], "") + " and so on"
+	}
+	return strings.Join(slices.Sorted(maps.Keys(flags)), "")
+}
+
+// Draft returns a statement in which only the roles remain to be written, or checked.
 func (e *AmbiguousError) Draft() []byte {
 	draft := Statement{Roles: map[string]Role{}}
 	for _, name := range e.Tensors {
-		draft.Roles[name] = "trained, buffer, non_negative, constant or local?"
+		draft.Roles[name] = cmp.Or(e.Likely[name], "trained, buffer, non_negative, constant or local?")
 	}
 	text, _ := json.MarshalIndent(draft, "", "  ") // Strings always encode.
 	return append(text, '\n')

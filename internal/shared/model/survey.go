@@ -38,6 +38,8 @@ type Survey struct {
 	HasZeros bool
 
 	local map[string][]string // the names of each kind
+	// guesses has the tensors that only look as if they were not trained.
+	guesses map[string]Role
 }
 
 // NewSurvey goes once through a safetensors file, a piece at a time. A header alone is taken for a file of zeros.
@@ -113,7 +115,7 @@ func (h *Header) survey(choice Choice, hasValues bool, bytesOf func(entry) io.Re
 		return nil, errNotAveraged(entries[others[0]])
 	}
 	if names := s.local[doubtful]; names != nil {
-		return nil, &AmbiguousError{names}
+		return nil, &AmbiguousError{Tensors: names}
 	}
 	buffers, err := h.listedBuffers()
 	if err != nil {
@@ -121,6 +123,7 @@ func (h *Header) survey(choice Choice, hasValues bool, bytesOf func(entry) io.Re
 	}
 	s.noteRoles(choice, looks, buffers)
 	s.noteConstants(choice, looks)
+	s.noteGuesses(isLocal)
 	if err := cmp.Or(s.Layout.Check(), s.noteTies(choice, entries, looks)); err != nil {
 		return nil, err
 	}
@@ -218,6 +221,25 @@ func (s *Survey) noteConstants(choice Choice, looks map[string]*look) {
 			s.Layout[i].Constant = seen.constant.String()
 		}
 	}
+}
+
+func (s *Survey) noteGuesses(isDecided map[string]bool) {
+	s.guesses = map[string]Role{}
+	for _, name := range slices.Concat(s.local[statistics], s.local[constants], s.local[frozen]) {
+		if _, is := isDecided[name]; !is {
+			t, _ := s.Layout.find(name)
+			s.guesses[name] = t.Role()
+		}
+	}
+}
+
+// CheckStated returns an [AmbiguousError] if a tensor would stay at the bank only because of how it looks. It may be
+// trained all the same, and the banks' models would then drift apart with no error.
+func (s *Survey) CheckStated() error {
+	if len(s.guesses) == 0 {
+		return nil
+	}
+	return &AmbiguousError{slices.Sorted(maps.Keys(s.guesses)), s.guesses}
 }
 
 // noteTies takes the founder's word. Without that, it ties tensors that have equal values, since Transformers unties

@@ -58,6 +58,7 @@ def write_founding_file(base: Any, path: str | os.PathLike[str]) -> None:
     tensors = _trees.flatten(base)
     floats = {name: one for name, one in tensors.items() if _tensors.is_floating(one)}
     roles = {name: "trained" for name in floats if getattr(floats[name], "requires_grad", False)}
+    roles |= dict.fromkeys(_statistics_of_pytorch(tensors) - roles.keys(), "local")
     statement: Statement = {"roles": roles, "labels": labels_of(tensors)}
     if isinstance(tensors, Stated):
         roles |= {name: role for name, role in tensors.roles.items() if name in floats}
@@ -73,6 +74,14 @@ def write_founding_file(base: Any, path: str | os.PathLike[str]) -> None:
             else:
                 file.seek(blanks[name].nbytes, os.SEEK_CUR)
         file.truncate()
+
+
+def _statistics_of_pytorch(tensors: Tensors) -> set[str]:
+    """A real `state_dict()` has each layer's version, and PyTorch's own normalization is at its second."""
+    layers = (f"{name}." for name, one in getattr(tensors, "_metadata", {}).items() if one == {"version": 2})
+    parts = "running_mean", "running_var", "num_batches_tracked"
+    named = ([layer.removeprefix(".") + part for part in parts] for layer in layers)
+    return {name for names in named if all(name in tensors for name in names) for name in names[:2]}
 
 
 def _blank(tensor: Any) -> Any:

@@ -4,8 +4,8 @@ One may be a random layer, which must come back from the checkpoint, or a pretra
 may have a newer release. Nothing tells which. So the checkpoint has and marks them, and a program that makes
 other values is refused.
 
-A checkpoint of commit 51b61273 has no marks. It is restored whole, and the first training shows which of the
-tensors that it replaced are not trained. The refusal then comes before anything is sent.
+A checkpoint of commit 51b61273 has no marks. It is restored whole once the bank has said so, and the first
+training shows which of the tensors that it replaced are not trained. That is refused before anything is sent.
 """
 
 from collections.abc import Container
@@ -66,6 +66,13 @@ class Untouched:
             others = {}  # Running statistics alone are no pretrained model.
         self._hashes = {name: own for name, own in self._hashes.items() if name not in private} | kept
         if not is_marked:
+            if others and not (whole := self._checkpoint.with_suffix(".whole")).exists():
+                raise CheckpointError(
+                    f"{self._checkpoint} does not say which of its tensors were trained, so it would put "
+                    f'back an older "{next(iter(others))}" even if that is pretrained. If the program '
+                    "has newer ones, load what was trained from that file, and pass restore_head=False once. "
+                    f"To take all of it, create the empty file {whole}"
+                )
             self._overwritten = others
             return private
         if others and not self._consent(others).exists():

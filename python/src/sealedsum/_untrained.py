@@ -6,7 +6,7 @@ less, and takes its roles from the layout. For the rest, the task is refused unt
 
 import itertools
 from collections import OrderedDict
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from dataclasses import replace
 from typing import Any, Protocol
 
@@ -14,7 +14,9 @@ import numpy as np
 
 from sealedsum import _storable, _tensors
 from sealedsum._bank import Bank
+from sealedsum._lockstep import Course, is_part_of
 from sealedsum._member import Member
+from sealedsum._records import Model
 from sealedsum._roles import Role, Roles, is_parameter
 from sealedsum._sharded import Sharded
 from sealedsum._tensors import Patterns, Tensors
@@ -56,6 +58,8 @@ class Untrained:
             self._is_ordered = isinstance(source, OrderedDict)
         else:
             live = _roles_of_model(source, buffers)
+        self._may_hide_ties = isinstance(source, Mapping) or _gives_copies(source, live)
+        self._copies = _tensors.matching(live.tensors, () if isinstance(untied, int) else untied or ())
         self._live, self.roles = live, replace(live, tensors=_copy(live))
 
     def roles_in(self, bank: Bank) -> Roles:
@@ -81,6 +85,30 @@ class Untrained:
                 f'`initial` may have copies, which would hide it if private "{head[0]}" were tied to a '
                 f"shared tensor or a view of one: pass untied=True if no private tensor is, {OR_THE_MODEL}"
             )
+
+    def check_apart(self, member: Member, given: Model, trained: Model) -> None:
+        """Refuses training that contradicts the caller's word that no private tensor is tied."""
+
+        def courses(names: Iterable[str]) -> dict[str, Course]:
+            tensors = self.roles.tensors
+            return {
+                name: Course(_tensors.to_numpy(tensors[name]), given[name], trained[name])
+                for name in names
+                if name in trained
+                and trained[name].dtype.kind == given[name].dtype.kind == "f"
+                and trained[name].shape == given[name].shape == _tensors.shape(tensors[name])
+                and not np.array_equal(trained[name], given[name])
+            }
+
+        head = courses(n for n in member.sharing.private if self._may_hide_ties and n not in self._copies)
+        base = courses(own for names in member.sharing.names.values() for own in names if head)
+        for (private, one), (shared, other) in itertools.product(head.items(), base.items()):
+            if any(is_part_of(*pair, member.bank.error_bound) for pair in ((one, other), (other, one))):
+                raise BadUpdate(
+                    f'private "{private}" and shared "{shared}" were given to training apart, and came back '
+                    "alike. If they are tied, the private one overwrites each average: take that view in the "
+                    f'forward pass, or share both. If training makes that copy, pass untied="{private}"'
+                )
 
     def check_order(self) -> None:
         """Refuses arrays without names if two could change places unnoticed, as they do in a file.
@@ -127,6 +155,10 @@ def _resolve(initial: Any) -> Any:
 
 def _is_model(candidate: Any) -> bool:
     return hasattr(candidate, "state_dict") and not isinstance(candidate, type | Mapping)
+
+
+def _gives_copies(model: Any, roles: Roles) -> bool:
+    return not set(map(id, model.parameters())) <= set(map(id, roles.tensors.values()))
 
 
 def _roles_of_model(model: Any, buffers: Patterns | None) -> Roles:

@@ -155,6 +155,7 @@ def test_a_checkpoint_without_marks_sends_nothing_that_was_trained_beside_an_old
 
     old = {name: tensor.numpy() for name, tensor in unmarked(1).state_dict().items() if name != "base"}
     _checkpoint.write(bank.checkpoint, _checkpoint.Checkpoint(0, old | {"head": np.ones(2, np.float32)}))
+    bank.checkpoint.with_suffix(".whole").touch()
     SharedBase(bank, newer(), shared="base").save()
     shared = SharedBase(bank, model := newer(), shared="base")
     model.head.data += 1
@@ -168,9 +169,13 @@ def test_a_checkpoint_without_marks_sends_nothing_that_was_trained_beside_an_old
     torch.testing.assert_close(model.state_dict(), expected, rtol=0, atol=0)
 
 
-def test_a_checkpoint_without_marks_opens_whole_since_all_of_it_may_be_trained(bank: Bank) -> None:
+def test_a_checkpoint_without_marks_puts_no_old_model_back(bank: Bank) -> None:
     old = {name: tensor.numpy() for name, tensor in unmarked(1).state_dict().items() if name != "base"}
     _checkpoint.write(bank.checkpoint, _checkpoint.Checkpoint(0, old))
+    with pytest.raises(CheckpointError, match="which of its tensors were trained") as refusal:
+        SharedBase(bank, model := unmarked(2), shared="base")
+    assert torch.equal(model[0].weight, unmarked(2)[0].weight)
+    Path(str(refusal.value).split()[-1]).touch()
     SharedBase(bank, model := unmarked(2), shared="base")
     assert all(np.array_equal(model.state_dict()[name], old[name]) for name in old)
 

@@ -66,6 +66,7 @@ def test_a_restart_takes_a_newer_pretrained_model_only_with_consent(
         old.head.data += 1
         private = {name: tensor.numpy() for name, tensor in old.state_dict().items() if name != "base"}
         _checkpoint.write(bank.checkpoint, _checkpoint.Checkpoint(0, private))
+        bank.checkpoint.with_suffix(".whole").touch()
     else:
         exchange(bank, old)
     with pytest.raises(CheckpointError, match="create the empty file") as refusal:
@@ -82,6 +83,7 @@ def test_a_restart_takes_a_newer_pretrained_model_only_with_consent(
 def test_a_checkpoint_with_a_frozen_layer_in_it_opens_whole_again_and_again(bank: Bank) -> None:
     private = {name: tensor.numpy() + 1 for name, tensor in plain(1).state_dict().items() if name != "base"}
     _checkpoint.write(bank.checkpoint, _checkpoint.Checkpoint(0, private))
+    bank.checkpoint.with_suffix(".whole").touch()
     with pytest.raises(CheckpointError, match='"frozen"'):  # The program's may be a newer release.
         exchange(bank, refused := plain(2))
     (model := plain(3)).load_state_dict(safetensors.torch.load_file(bank.checkpoint), strict=False)

@@ -37,6 +37,7 @@ def test_the_head_and_the_last_update_open_whole_and_outlive_a_save(tmp_path: Pa
     subprocess.run(["tar", "--no-same-owner", "-xpJf", archive, "-C", tmp_path, "./banks"], check=True)
     bank = Bank(tmp_path / "banks/bank-0001")
     shutil.copytree(RECORDED, bank.checkpoint.parent)
+    bank.checkpoint.with_suffix(".whole").touch()  # docs/upgrading.md has this step.
     expected = {
         name: (torch.arange(tensor.numel()).view(tensor.shape) % 4 / 4 + n).to(tensor.dtype)
         for n, (name, tensor) in enumerate(sorted(make().state_dict().items()), start=1)

@@ -10,6 +10,7 @@ import torch
 
 import sealedsum
 from sealedsum import LocalCluster
+from sealedsum._lockstep import Course, is_part_of
 from sealedsum._site import Options, Task
 from sealedsum._untrained import Untrained
 from support import PATIENCE_S, command
@@ -117,3 +118,50 @@ def test_a_private_tensor_is_not_sent_under_the_name_of_its_twin(tmp_path: Path)
             Task(bank, Untrained(initial, untied=True), 1, options, restore=True)
         command("model", "accept", "--kit", bank.kit, "default", "--share", "twin")
         Task(bank, Untrained(initial, untied=True), 1, options, restore=True)
+
+
+@pytest.mark.parametrize("view", VIEWS.values(), ids=list(VIEWS))
+def test_a_view_that_is_hidden_by_copies_and_a_wrong_untied_is_refused(view: Callable[[Any], Any]) -> None:
+    """Bug 202. The first round has no average to overwrite."""
+    first = np.random.default_rng(0).normal(0, 0.1, (6, 4)).astype(np.float32)
+    initial = {"base": first, "head": view(first).copy()}
+
+    def tied(given: dict[str, Any]) -> dict[str, Any]:
+        base = given["base"].copy()
+        view(base)[...] = given["head"]
+        return {"base": base + 1, "head": view(base + 1)}
+
+    with sealedsum.local_cluster({"base": first}, banks=2) as cluster:
+        bank, other = cluster.banks()
+        assert task(cluster, initial).submit(tied(initial), 1)
+        other.submit({"base": first + 2}, round=1, after=0, weight=1)
+        other.fetch(1, wait=PATIENCE_S)
+        second = task(cluster, initial)
+        with pytest.raises(sealedsum.BadUpdate, match='private "head" and shared "base"'):
+            second.submit(tied(second.model), 1)
+        assert bank._last_receipt() == 1
+        assert second.submit({name: array + 1 for name, array in second.model.items()}, 1)
+        Untrained(initial, untied="head").check_apart(second._member, second.model, tied(second.model))
+
+
+@pytest.mark.parametrize("rows", [slice(None), slice(500)])
+def test_a_hidden_tie_is_found_though_training_moves_few_values(rows: slice) -> None:
+    """Bug 202. An honest head takes the same steps, from where it was."""
+    first = np.random.default_rng(0).normal(0, 0.1, (1000, 20)).astype(np.float32)
+    steps = np.zeros_like(first)
+    steps[100:102] = 0.01
+    own, average = first + steps, first + 3 * steps
+    head = Course(first[rows], own[rows], (own + steps)[rows])
+    assert is_part_of(head, Course(first, average, own + steps), noise=1e-5)
+    assert not is_part_of(head, Course(first, average, average + steps), noise=1e-5)
+
+
+def test_a_hidden_slice_of_zeros_is_refused() -> None:
+    head = Course(0 * WEIGHT[0], WEIGHT[0], WEIGHT[0] + 0.1)
+    assert is_part_of(head, Course(0 * WEIGHT, WEIGHT + 1, WEIGHT + 0.1), noise=1e-5)
+
+
+def test_values_that_a_large_tensor_has_by_chance_are_no_slice() -> None:
+    trained = np.random.default_rng(0).normal(0, 0.1, 10_000).astype(np.float32)
+    head = Course(np.zeros(3), np.ones(3), trained[[7, 4000, 93]])
+    assert not is_part_of(head, Course(0 * trained, trained + 2, trained), noise=1e-5)

@@ -115,7 +115,7 @@ def test_a_head_that_equals_the_base_is_no_view(route: str, plain: bool) -> None
 
 
 def test_a_hidden_tie_returns_just_what_an_untied_script_may() -> None:
-    """So `untied=True` must be believed, and only the model itself shows the tie."""
+    """So such a script must name its copy in `untied=`."""
 
     def result(model: Any, fit: Any) -> Model:
         model.load_state_dict({"base": torch.full((2,), 3.0), "head": torch.ones(2)})
@@ -205,7 +205,7 @@ def test_a_layout_from_a_file_keeps_no_parameter_in_silence(
         return module(amount=torch.zeros(1), running_var=torch.ones(2))
 
     with sealedsum.local_cluster(arrays(make()), banks=2, local="running_var") as cluster:
-        for initial in (make(), make().state_dict(keep_vars=True)):
+        for initial in (make(), make().state_dict(keep_vars=True), arrays(make())):
             with refused(caplog, '"running_var"', "--share"):
                 train(route, cluster, make, rest, 1, initial)
         loaded = train(
