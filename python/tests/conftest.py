@@ -11,6 +11,12 @@ from support import make_base
 os.environ["OMP_NUM_THREADS"] = "1"
 
 
+@pytest.fixture(autouse=True, scope="session")
+def own_state_home(tmp_path_factory: pytest.TempPathFactory) -> None:
+    """Keeps the tests' privacy budgets out of the user's folder."""
+    os.environ["XDG_STATE_HOME"] = str(tmp_path_factory.mktemp("state-home"))
+
+
 @pytest.fixture
 def flare_ports(monkeypatch: pytest.MonkeyPatch) -> None:
     """Keeps other tests off the ports that FLARE's simulator chooses."""

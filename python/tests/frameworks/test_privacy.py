@@ -1,6 +1,7 @@
 """A bank's privacy budget counts every step that it has ever taken."""
 
 import math
+import shutil
 import subprocess
 import sys
 from collections.abc import Iterator
@@ -19,7 +20,7 @@ import private_bank
 import sealedsum
 from private_bank import BATCH, NOISE, ROWS, STEPS, make_private, step
 from sealedsum.privacy import Budget, _unpredictable_generator
-from support import run_guide
+from support import PATIENCE_S, run_guide
 
 DELTA = 1e-5
 
@@ -408,7 +409,6 @@ def test_ghost_clipping_trains_no_layer_that_it_does_not_clip(bank: sealedsum.Ba
         optimizer.step()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the rest of bug 145")
 def test_an_old_copy_of_the_whole_state_folder_refunds_nothing(bank: sealedsum.Bank, tmp_path: Path) -> None:
     budget, (_, optimizer, loader) = new_budget(bank, 9), make_private()
     old = {file: file.read_bytes() for file in tmp_path.rglob("*") if file.is_file()}
@@ -416,6 +416,40 @@ def test_an_old_copy_of_the_whole_state_folder_refunds_nothing(bank: sealedsum.B
     for file, content in old.items():
         file.write_bytes(content)
     assert budget.spent > 0
+
+
+def test_a_machine_that_is_restored_whole_trains_only_once_its_steps_are_recorded(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Bug 145. Only the cluster knows of the rounds since."""
+    machine, model = tmp_path / "machine", make_private()[0]
+    monkeypatch.setenv("XDG_STATE_HOME", str(machine / "home"))
+
+    def start() -> Budget:
+        monkeypatch.setattr("sealedsum._account._compared", set())
+        (budget := Budget(bank)).batches(*make_private()[:0:-1])
+        return budget
+
+    with sealedsum.local_cluster(model.state_dict(), banks=1, retain_rounds=2) as cluster:
+        new_budget(bank := sealedsum.Bank(cluster.kits[0], state_dir=machine / "state"), 9)
+        for round in range(1, 7):
+            if round == 2:
+                shutil.copytree(machine, tmp_path / "backup")
+            start()
+            bank.submit(
+                {n: t + round / 9 for n, t in model.state_dict().items()},
+                round=round,
+                after=round - 1,
+                weight=1,
+                wait=PATIENCE_S,
+            )
+            bank.fetch(round, wait=PATIENCE_S)
+        shutil.rmtree(machine)
+        shutil.copytree(tmp_path / "backup", machine)
+        with pytest.raises(sealedsum.CheckpointError, match="5 rounds from round 2 on"):
+            start()
+        Budget(bank).add_forgotten(noise_multiplier=NOISE, sample_rate=BATCH / ROWS, steps=5 * STEPS)
+        assert start().spent == pytest.approx(epsilon_of(7 * STEPS))
 
 
 def test_several_batches_are_not_accumulated_into_one_step(bank: sealedsum.Bank) -> None:
