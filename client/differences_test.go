@@ -500,3 +500,35 @@ func TestABankCatchesUpInTheRoomOfThreeCopies(t *testing.T) {
 		}
 	})
 }
+
+// Bug 47.
+func TestNoUpdateThatNamesNoBaseJoinsAnAgreedModel(t *testing.T) {
+	for name, spec := range map[string]dealer.Spec{"weights": specOf(3, 3, 4), "differences": specOfDifferences(3, 4)} {
+		spec.Federation.Model = specOfDifferences(3, 4).Federation.Model
+		play := func(w *world, slips bool) {
+			giveBase := func() {
+				if spec.Federation.Differences {
+					must.Do(w.giveFirstBase(initialWeights()))
+				}
+			}
+			giveBase()
+			training := &training{world: w, base: initialWeights()}
+			training.goingBack(func() { training.sendAll(1, 0, 1, 2) })
+			training.resumeAt(10)
+			giveBase()
+			for bank := range 3 {
+				values := initialWeights()
+				if slips && bank == 2 {
+					values = trained(values, bank, 10)
+				}
+				must.Get(w.bank(bank).Submit(w.Context(), training.openRound(), 5, values))
+			}
+			time.Sleep(30 * time.Second)
+			if hasPublished := w.state().Latest == 10; hasPublished == slips {
+				w.Errorf("promise 13: a bank has slipped: %v, and the round has published: %v", slips, hasPublished)
+			}
+		}
+		t.Run(name, func(t *testing.T) { inMemory(t, spec, func(w *world) { play(w, false) }) })
+		t.Run(name+" with a slip", func(t *testing.T) { inMemory(t, spec, func(w *world) { play(w, true) }) })
+	}
+}

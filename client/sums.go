@@ -23,12 +23,12 @@ import (
 // RosterDigest names a set of banks, for [Options.Among].
 func RosterDigest(banks []string) string { return round.Among(banks).String() }
 
-// AmongAny, as [Options.Among], lets integers that equal an earlier round's be summed with any quorum of banks.
+// AmongAny, as [Options.Among], lets integers be summed with any quorum of banks, whichever earlier sums had.
 const AmongAny = "any"
 
-// chooseAmong says which banks an update is signed for. Integers that are in an earlier sum are signed for that
-// sum's banks: if one bank were in only one of two such sums, their difference would be its numbers.
-// Zeros are exempt, since they hid nobody in the first sum either.
+// chooseAmong says which banks an update is signed for. If one bank were in only one of two sums, their difference
+// would be its numbers wherever the others had repeated theirs. So integers are signed for the banks of the last sum
+// that has them all, or else of the bank's last sum. Zeros are exempt, since they hide nobody anyway.
 func (b *Bank) chooseAmong(ctx context.Context, l *label, name round.Hash, values plaintext) error {
 	l.Among = b.among
 	whole, _ := values.(*integers)
@@ -36,7 +36,26 @@ func (b *Bank) chooseAmong(ctx context.Context, l *label, name round.Hash, value
 		!slices.ContainsFunc(whole.values, func(value int64) bool { return value != 0 }) {
 		return nil
 	}
-	m, err := b.lastSumWith(ctx, l, name)
+	same, err := b.state.OtherOffers(history.Offer{Round: l.Round, Values: name})
+	if err != nil {
+		return err
+	}
+	earlier, err := b.state.OfferedBefore(l.Round)
+	if err != nil || len(same)+len(earlier) == 0 {
+		return err
+	}
+	info, err := b.cluster.Begin(ctx, l.Round, api.Begin{Key: l.Key, Weight: l.Weight})
+	if err != nil {
+		return err
+	}
+	which := "these same numbers are"
+	m, err := b.lastSumOf(ctx, l, slices.Sorted(maps.Values(same)))
+	if m != nil {
+		l.repeats = m.Round
+	} else if err == nil {
+		which = "some of these numbers may be"
+		m, err = b.lastSumOf(ctx, l, earlier)
+	}
 	if m == nil {
 		return err
 	}
@@ -44,26 +63,24 @@ func (b *Bank) chooseAmong(ctx context.Context, l *label, name round.Hash, value
 	for _, e := range m.Banks {
 		banks = append(banks, e.Bank)
 	}
-	l.Among, l.repeats = round.Among(banks), m.Round
+	l.Among = round.Among(banks)
 	// The nodes would refuse too, but only once the values had been offered to this round.
-	info, err := b.cluster.Begin(ctx, l.Round, api.Begin{Key: l.Key, Weight: l.Weight})
-	if err == nil && info.Terms.Quorum != len(banks) {
-		return refusal.New(refusal.Terms, "these same numbers are in the sum of round %d, which has %d banks, and round "+
-			"%d has a quorum of %d. A second sum over other banks would single one out, so have an operator make those "+
-			`banks the roster and the quorum. If the numbers are new and merely equal, give --among any, or among="any" `+
-			"in Python", m.Round, len(banks), l.Round, info.Terms.Quorum)
+	if info.Terms.Quorum != len(banks) {
+		return refusal.New(refusal.Terms, "%s in the sum of round %d, which has %d banks, and round %d has a quorum "+
+			"of %d. A second sum over other banks would single one out, so have an operator make those banks the "+
+			`roster and the quorum. If all the numbers are new, give --among any, or among="any" in Python`,
+			which, m.Round, len(banks), l.Round, info.Terms.Quorum)
 	}
-	return err
+	return nil
 }
 
 // errUnseenSum marks a round that may publish just after chooseAmong has looked at it, which must then look again.
-var errUnseenSum = errors.New("these same numbers were sent to another round, whose banks are not known yet")
+var errUnseenSum = errors.New("numbers were sent to another round, whose banks are not known yet")
 
-// lastSumWith returns the manifest of the last round but l's that has some values of this bank's, or nil.
+// lastSumOf returns the manifest of the last of some rounds that has this bank's values, or nil.
 // It notes in l if a later one may still turn out to have them.
-func (b *Bank) lastSumWith(ctx context.Context, l *label, values round.Hash) (*record.Manifest, error) {
-	offers, err := b.state.OtherOffers(history.Offer{Round: l.Round, Values: values})
-	for _, earlier := range slices.Backward(slices.Sorted(maps.Values(offers))) {
+func (b *Bank) lastSumOf(ctx context.Context, l *label, rounds []round.Number) (_ *record.Manifest, err error) {
+	for _, earlier := range slices.Backward(rounds) {
 		m, _ := b.state.Manifest(earlier) // One that cannot be read is as good as gone.
 		if m == nil {
 			m, err = b.cluster.Manifest(ctx, earlier, record.Short, 0)

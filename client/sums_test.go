@@ -15,6 +15,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/holders"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
+	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
@@ -189,5 +190,21 @@ func TestNodesGiveNoBankTheTotalsOfDifferentQuestions(t *testing.T) {
 		})
 		_, err = w.bank(1).Fetch(w.Context(), 1, 0)
 		w.expectRefusal(promiseOfSums, "a download", err, client.ErrBadUpdate, "did not all ask the same")
+	})
+}
+
+// Honest nodes withhold that aggregate, but a compromised one could hand it to a bank.
+func TestKeyHoldersUnmaskNoTotalsOfDifferentQuestions(t *testing.T) {
+	if knownbug.Stands(t, "K22", "the key holders have unmasked") {
+		return
+	}
+	inMemory(t, summedSpec(3, 4), func(w *world) {
+		for i, question := range []string{"moments", "moments", "histogram"} {
+			bank := w.bankWith(i, client.Options{Start: question})
+			must.Get(bank.SubmitIntegers(w.Context(), 1, slices.Repeat([]int64{7}, 100)))
+		}
+		if p, err := w.operator.Await(w.Context(), 1, time.Minute); err == nil && len(p.Manifest.KeySums) > 0 {
+			w.Fatal("the key holders have unmasked the totals of different questions")
+		}
 	})
 }

@@ -91,7 +91,11 @@ def test_numbers_that_are_submitted_again_are_summed_only_among_the_same_banks()
         with pytest.raises(sealedsum.Terms, match="in the sum of round 1"):
             send(2, [11])
         command("settings", "--kit", cluster.operator_kit, "--quorum", 4)  # from round 3 on
-        send(2, [1, 2, 0, 4])  # Zeros may repeat.
+        with pytest.raises(sealedsum.Terms, match="some of these numbers may be in the sum of round 1"):
+            send(2, [1])
+        banks[2].submit({"frauds": np.array([0])}, round=2)  # Zeros may repeat.
+        for bank, count in (banks[0], 1), (banks[1], 2), (banks[3], 4):
+            bank.submit({"frauds": np.array([count])}, round=2, among="any")
         eventually(lambda: banks[0].status().open_round == 3)
         command("bank", "enrol", "--kit", cluster.operator_kit, "--cap", 1, "outsider")  # from round 4 on
         send(3, [11, 23, 37, 58])

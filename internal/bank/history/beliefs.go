@@ -49,6 +49,12 @@ func (d Dir) OriginOf(n round.Number, values round.Hash, from Origin) (Origin, e
 	return from, err
 }
 
+// HasTrained reports whether the bank has lately named a base for any update.
+func (d Dir) HasTrained() (bool, error) {
+	last, err := d.highestRound(basesDir)
+	return last > 0, err
+}
+
 // MayComeFrom reports whether values for round n may have been trained from a base that another job has fetched.
 // They were not, if an older base has been named for them.
 func (d Dir) MayComeFrom(base, n round.Number, values round.Hash) bool {

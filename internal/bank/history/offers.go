@@ -42,6 +42,13 @@ func (d Dir) OtherOffers(o Offer) (Offers, error) {
 	return others, err
 }
 
+// OfferedBefore returns the rounds before n to which any values went.
+func (d Dir) OfferedBefore(n round.Number) ([]round.Number, error) {
+	files, err := d.files(offersDir, ".json")
+	maps.DeleteFunc(files, func(_ string, offered round.Number) bool { return offered >= n })
+	return slices.Compact(slices.Sorted(maps.Values(files))), err
+}
+
 // HoldersOfOffer reads one of the notes in Offers. It returns nil if that is gone.
 func HoldersOfOffer(path string) (*round.Holders, error) { return notes.Read[round.Holders](path) }
 
