@@ -239,7 +239,8 @@ class Load:
 
         return self.call(
             "submit", "submit", "--kit", kit, "--round", number, "--weight", weight, "--retry-for", "3s",
-            "--state-dir", self.state(name), "--no-base" if after is None else f"--after={after}", "--among=any",
+            "--state-dir", self.state(name), "--no-base" if after is None else f"--after={after}",
+            "--among=any",
             write_tensor(self.folder / f"{name}.update", update), kill_after=kill_after, keep=keep,
             bank=bank, who=name, round=number, weight=weight, size=size, after=after, bad=bad,
         )["code"]  # fmt: skip

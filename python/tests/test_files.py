@@ -23,6 +23,7 @@ from support import PATIENCE_S, eventually
 
 WAIT = f"--wait={PATIENCE_S}s"
 SHARED = {"bn.weight", "embedding.weight"}
+LOCAL = "--local=*.running_*", "--local=attention"
 
 
 def model_of(bank: int) -> Model:
@@ -80,12 +81,14 @@ def in_a_folder_of_its_own(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> N
     monkeypatch.chdir(tmp_path)
 
 
-def test_a_real_file_needs_no_flags() -> None:
+def test_a_real_file_needs_only_its_draft_confirmed() -> None:
     save_file(model_of(1), "one", {"format": "pt", "lm_head.weight": "embedding.weight"})
     save_file(model_of(5), "five")
     save_file(model_of(7) | {"bn.weight": np.full(64, np.nan, np.float16)}, "diverged")
     save_file(model_of(7), "seven")
-    with dev_up("c", "--banks=3", "--quorum=2", "--model=one", "--deadline=1s") as said:
+    assert "one.statement.json" in run("dev", "up", "--dir=c", "--model=one", refusal="bad_request")[1]
+    options = "--model=one", "--statement=one.statement.json", "--deadline=1s"
+    with dev_up("c", "--banks=3", "--quorum=2", *options) as said:
         assert "running statistics (bn.running_mean, bn.running_var)" in said
         assert "largest value is 791" in said
         assert "the bound is 2048 instead of 8, with a tolerance of 0.0002" in said
@@ -136,11 +139,11 @@ def test_a_trained_tensor_that_is_named_like_a_statistic_is_refused_until_it_is_
 def test_an_added_model_gets_room_and_can_be_overruled() -> None:
     save_file(model_of(1), "one")
     with dev_up("c", "--banks=1", "--parameters=10"):
-        run("model", "add", "--kit=c/operator", "trial", "one")
+        run("model", "add", "--kit=c/operator", "trial", "one", *LOCAL)
         run("submit", kit(1), "--model=trial", "--round=1", "--weight=1", "one")
         # A real operator cannot consent for the banks.
         shutil.copytree("c/operator", "olga")
-        added, said = run("model", "add", "--kit=olga", "real", "one", "--local=bn.weight")
+        added, said = run("model", "add", "--kit=olga", "real", "one", "--local=bn.weight", *LOCAL)
         assert (added["plan"]["bound"], added["plan"]["parameters"]) == (2048, 4)
         assert "model accept --kit KIT NAME --bound 2048 --tolerance 0.0002" in said
         run("submit", kit(1), "--model=real", "--round=1", "--weight=1", "one", refusal="terms")
@@ -154,7 +157,7 @@ def test_an_added_model_gets_room_and_can_be_overruled() -> None:
         about, _ = run("describe", kit(1), "--model=real", "--refresh")
         assert [tensor["name"] for tensor in about["model"]] == ["embedding.weight", "new"]
         # Neither a tolerance nor a bound that is written down gives way.
-        add = "model", "add", "--kit=c/operator", "other", "one"
+        add = "model", "add", "--kit=c/operator", "other", "one", *LOCAL
         assert "791" in run(*add, "--tolerance=1e-5", refusal="bad_request")[1]
         assert "a tolerance of 0.0002 would do" in run(*add, "--bound=2048", refusal="bad_request")[1]
 
@@ -190,7 +193,7 @@ def test_tied_weights_come_back_equal() -> None:
 
 
 def test_plain_submit_takes_a_whole_model(caplog: pytest.LogCaptureFixture) -> None:
-    with sealedsum.local_cluster(model_of(1), banks=2) as cluster:
+    with sealedsum.local_cluster(model_of(1), banks=2, local=["*.running_*", "attention"]) as cluster:
         assert "the bound is 2048" in caplog.text
         cluster.add_model("again", model_of(1))
         for model in None, "again":
@@ -318,7 +321,7 @@ def test_a_complex_weight_is_not_taken_for_a_buffer() -> None:
 def test_local_tensors_older_than_the_banks_update_are_not_put_back() -> None:
     save_file(model_of(1), "one")
     save_file(model_of(2), "two")
-    with dev_up("c", "--banks=1", "--model=one"):
+    with dev_up("c", "--banks=1", "--model=one", *LOCAL):
         run("submit", kit(1), "--round=1", "--weight=1", "one")
         shutil.copytree("c/banks/bank-0001/state", "backup")
         eventually(lambda: run("status", kit(1))[0]["open_round"] == 2)
@@ -347,7 +350,7 @@ def test_a_round_that_the_bank_missed_has_the_local_tensors_of_its_last_update_o
 
     save_file(model_of(1), "one")
     own = "c/banks/bank-0001/state"
-    with dev_up("c", "--banks=2", "--quorum=1", "--deadline=100ms", "--model=one"):
+    with dev_up("c", "--banks=2", "--quorum=1", "--deadline=100ms", "--model=one", *LOCAL):
         play(1, bank=1)
         for copy in "old", "killed":
             shutil.copytree(own, copy)

@@ -69,7 +69,7 @@ def test_a_bank_learns_of_the_new_shape_that_settles_a_constant(tmp_path: Path) 
     first = {"w": np.ones(2, np.float32), "w_mask": np.array([1, 0], np.float32)}
     later = first | {"w_mask": np.array([0, 1], np.float32)}
     save_file(later, tmp_path / "later")
-    with sealedsum.local_cluster(first, banks=1) as cluster:
+    with sealedsum.local_cluster(first, banks=1, statement={"roles": {"w_mask": "constant"}}) as cluster:
         bank, operator = cluster.banks()[0], f"--kit={cluster.operator_kit}"
         with pytest.raises(sealedsum.BadUpdate, match="model reshape"):
             bank.submit(later, round=1, after=0, weight=1)

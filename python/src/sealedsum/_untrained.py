@@ -5,7 +5,7 @@ less, and takes its roles from the layout. For the rest, the task is refused unt
 """
 
 import itertools
-from collections import OrderedDict
+from collections import Counter, OrderedDict
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import replace
 from typing import Any, Protocol
@@ -74,6 +74,8 @@ class Untrained:
         """Refuses a model that is known to be unfit, or of which too little is known."""
         check_views(member, self._live.tensors)
         member.check_local(wanted)
+        if not self._knows_buffers:
+            self._check_lone_statistics(member.bank, wanted)
         if takes_steps and not (self._knows_buffers or member.bank._is_stated):
             raise BadUpdate(
                 "FedAdam must take no step on a buffer, and neither `initial` nor the founder names those: "
@@ -85,6 +87,18 @@ class Untrained:
                 f'`initial` may have copies, which would hide it if private "{head[0]}" were tied to a '
                 f"shared tensor or a view of one: pass untied=True if no private tensor is, {OR_THE_MODEL}"
             )
+
+    def _check_lone_statistics(self, bank: Bank, wanted: set[str]) -> None:
+        """A mean without its variance, or the other way round, is of no layer, and may well be trained."""
+        tensors = self.roles.tensors
+        layers = Counter(name.rpartition(".")[0] for name in tensors if _tensors.is_statistic(name))
+        for name in sorted(wanted.intersection(_tensors.find_some(bank.local, tensors).values())):
+            if _tensors.is_statistic(name) and layers[name.rpartition(".")[0]] == 1:
+                raise BadUpdate(
+                    f'the federation keeps "{name}" at each bank, and it may be trained. If so, have an '
+                    "operator name it with --share in 'sealedsum model reshape', or leave it out of shared=. "
+                    f"If not, name it with buffers=, {OR_THE_MODEL}"
+                )
 
     def check_apart(self, member: Member, given: Model, trained: Model) -> None:
         """Refuses training that contradicts the caller's word that no private tensor is tied."""

@@ -54,7 +54,7 @@ def test_a_task_keeps_a_mask_exact() -> None:
 
 def test_a_trained_tensor_that_was_taken_for_a_mask_is_refused() -> None:
     initial: dict[str, Any] = {"mask": MASK, "weight": np.zeros(2, np.float32)}
-    with sealedsum.local_cluster(initial, banks=1) as cluster:
+    with sealedsum.local_cluster(initial, banks=1, statement={"roles": {"mask": "constant"}}) as cluster:
         (bank,), trained = cluster.banks(), initial | {"mask": MASK * 0.9}
         with pytest.raises(sealedsum.BadUpdate, match=r'"mask".*--share'):
             task(bank, Untrained(initial, untied=True), 0).submit(trained, 1)

@@ -425,7 +425,7 @@ def test_a_machine_that_is_restored_whole_trains_only_once_its_steps_are_recorde
     machine, model = tmp_path / "machine", make_private()[0]
     monkeypatch.setenv("XDG_STATE_HOME", str(machine / "home"))
 
-    def start() -> Budget:
+    def start(bank: sealedsum.Bank) -> Budget:
         monkeypatch.setattr("sealedsum._account._compared", set())
         (budget := Budget(bank)).batches(*make_private()[:0:-1])
         return budget
@@ -435,7 +435,7 @@ def test_a_machine_that_is_restored_whole_trains_only_once_its_steps_are_recorde
         for round in range(1, 7):
             if round == 2:
                 shutil.copytree(machine, tmp_path / "backup")
-            start()
+            start(bank)
             bank.submit(
                 {n: t + round / 9 for n, t in model.state_dict().items()},
                 round=round,
@@ -447,9 +447,9 @@ def test_a_machine_that_is_restored_whole_trains_only_once_its_steps_are_recorde
         shutil.rmtree(machine)
         shutil.copytree(tmp_path / "backup", machine)
         with pytest.raises(sealedsum.CheckpointError, match="5 rounds from round 2 on"):
-            start()
+            start(bank)
         Budget(bank).add_forgotten(noise_multiplier=NOISE, sample_rate=BATCH / ROWS, steps=5 * STEPS)
-        assert start().spent == pytest.approx(epsilon_of(7 * STEPS))
+        assert start(bank).spent == pytest.approx(epsilon_of(7 * STEPS))
 
 
 def test_several_batches_are_not_accumulated_into_one_step(bank: sealedsum.Bank) -> None:

@@ -44,7 +44,8 @@ def test_a_trained_tensor_that_was_taken_for_a_mask_is_refused(trains_at_first: 
     model = nn.ParameterDict({"weight": torch.rand(8), "gate_mask": torch.tensor([0.0, 1.0] * 4)})
     model["gate_mask"].requires_grad_(trains_at_first)
     save_file(shared_tensors(model, "*"), tmp_path / "model")
-    with sealedsum.local_cluster(tmp_path / "model", banks=1) as cluster:
+    mistake = {"roles": {"gate_mask": "constant"}}
+    with sealedsum.local_cluster(tmp_path / "model", banks=1, statement=mistake) as cluster:
         with pytest.raises(BadUpdate, match=r"gate_mask.*--share"):
             shared = SharedBase(cluster.banks()[0], model)
             model["gate_mask"].data += 0.5
