@@ -505,6 +505,9 @@ func TestABankCatchesUpInTheRoomOfThreeCopies(t *testing.T) {
 func TestNoUpdateThatNamesNoBaseJoinsAnAgreedModel(t *testing.T) {
 	for name, spec := range map[string]dealer.Spec{"weights": specOf(3, 3, 4), "differences": specOfDifferences(3, 4)} {
 		spec.Federation.Model = specOfDifferences(3, 4).Federation.Model
+		if !spec.Federation.Differences {
+			spec.Federation.Bound, spec.Federation.Tolerance = 128, 1e-3
+		}
 		play := func(w *world, slips bool) {
 			giveBase := func() {
 				if spec.Federation.Differences {

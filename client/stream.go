@@ -34,7 +34,7 @@ type Update struct {
 	// ClipsMoves cuts each move down to the step bound, in a model of differences, where it would be refused. It is
 	// for weights that were trained on from an update that reached no round, and so have more than one round's training.
 	ClipsMoves bool
-	// IsUnsaid says that Base is NoBase only because the user named none. After round 1, that gets [ErrBadUpdate].
+	// IsUnsaid says that the user named no base. If Base is NoBase, that gets [ErrBadUpdate] after round 1.
 	IsUnsaid bool
 	// KeepsGiven has [Bank.GiveBase] return [ErrBadRequest] rather than replace other values that a call without it
 	// gave. It is for a program that gives whatever values it has, at each of its starts.

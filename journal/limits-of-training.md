@@ -29,6 +29,8 @@ A queue of random vectors looks like a projection at founding, which is why a bu
 
 ## The limits
 
+Bugs 202, 248, 253, 273 and 286 have since been mended by refusing what is in doubt, and their tests have other names. Their own files have the present state.
+
 **Values do not say what they mean.** In each row, the two programs make the same calls with the same bytes, and the manual promises the right one its result.
 
 | the wrong run | the right run with the same bytes | test |

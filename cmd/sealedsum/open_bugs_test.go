@@ -22,7 +22,3 @@ func TestARestoreKeepsOutABankThatOnlyALostKitRevoked(t *testing.T) {
 func TestAModelThatOnlyALostKitSawIsNotAddedAgain(t *testing.T) {
 	failsAsItsBugMakesIt(t, "293", `> ! exec sealedsum model add .*\n([^>].*\n)*.*FAIL: .*unexpected command success`)
 }
-
-func TestValuesThatWereOnlyRefusedAsStaleCanBeSentWithNoBase(t *testing.T) {
-	failsAsItsBugMakesIt(t, "K54", `--ignore-metadata --no-base agreed\n([^>].*\n)*.*stale: an earlier call gave round 1`)
-}

@@ -1,6 +1,6 @@
 # Bug 145: The privacy budget undercounted when the noise changed between batches
 
-Status: partly fixed.
+Status: fixed for restored files. A program that draws each batch and then trains on as few other rows is still not noticed.
 
 ## How it showed
 
@@ -46,3 +46,9 @@ An old copy of the whole state folder still forgets. Steps whose update never le
 An independent tester who attacked those fixes found two holes. `Budget.create` erased `privacy.spent` if `privacy.budget` was lost, and is now refused
 (`test_a_new_budget_does_not_erase_what_a_lost_one_had_spent`). And batches that a loader's workers had drawn ahead paid for up to four second steps.
 A batch now counts only once it is handed out (`test_batches_that_workers_draw_ahead_pay_for_no_step`). Both tests failed before. The cost is that the loader's `in_order=False` has no effect.
+
+## An old state folder, and an old machine
+
+The account now has a third copy, in the user's own folder, so an old state folder refunds nothing, and that test passes. If that copy is old too, a program's first `batches` looks for published rounds of its model that list the bank,
+and of which the state folder has no signed update. It then refuses until `Budget.add_forgotten` has been told of their steps (`test_a_machine_that_is_restored_whole_trains_only_once_its_steps_are_recorded`).
+That costs one call for the status in each process, and `Budget.create` needs the cluster too. Steps whose update is in no published round, and those of another model until that trains, have no trace there.

@@ -1,6 +1,6 @@
 # Bug 202: In Flower and FLARE, a private view of a shared tensor overwrote every average
 
-Status: fixed for tensors that share memory, in `initial` or in the result. Otherwise `untied=True` is believed. The checks of values that are described here [have been removed](../member-and-its-model.md#what-was-deleted).
+Status: fixed, but for the cases under "What is left" in [Tensors that move as one](#tensors-that-move-as-one), other than slices of zeros.
 
 ## How it showed
 
@@ -91,3 +91,8 @@ and slices of a tensor whose initial values repeat, such as zeros or a large one
 
 An independent tester found that 64 evenly spaced places miss a tie in an embedding, of which training moved 2%. If those places are alike and show nothing, the check now also looks at the places that have moved:
 up to 65,536 of a whole tie, and 64 of a slice. `test_a_hidden_tie_is_found_though_training_moves_few_values` failed without that. A tie is still seen only once a value has moved in two rounds in a row.
+
+## The check is back
+
+Commit 12e5d026 deleted `_lockstep.py` with its three tests. All are back. The third was expected to fail, and now passes: where initial values repeat, the check looks by the trained ones, and wants their places to lie as those of a view do.
+Without that condition a head of three values would be found by chance in a large tensor (`test_values_that_a_large_tensor_has_by_chance_are_no_slice`). A script that copies its base into a private tensor must again name that in `untied=`.

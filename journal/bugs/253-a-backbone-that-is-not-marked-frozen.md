@@ -1,6 +1,6 @@
 # Bug 253: A restart replaces a newer pretrained model that is not marked as frozen
 
-Status: fixed, by [a later change](../member-and-its-model.md), which refuses a new release. A checkpoint of commit 51b61273 still brings its own frozen model back, and is refused before anything is sent.
+Status: fixed.
 
 **How it showed.** In Flower or FLARE, with a LoRA model's `state_dict()` as `initial`, a task was handed the old release of the pretrained model from the checkpoint, with no error.
 
@@ -18,4 +18,5 @@ is refused in the same way, before the update is sent. Until that training, the 
 
 **The tests** are in `python/tests/frameworks/test_frozen_model.py`.
 
-The time until that training is [a limit](../limits-of-training.md).
+**Such a checkpoint is now refused** if it would replace any of the program's tensors, until the bank confirms with an empty file that all of it is to be loaded. That is one more step in an upgrade from 51b61273.
+`test_a_checkpoint_without_marks_puts_no_old_model_back`, which commit d7fca125 had turned round, is back and passes.

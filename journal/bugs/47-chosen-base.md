@@ -84,3 +84,9 @@ Holders compared the lost results only of banks that named their base. So one lo
 Now, if any bank of a set names its base, all must have the same lost result. Where no side is a quorum, no set with a loop's update is then unmasked.
 `TestNoTrainedUpdateJoinsBanksWithDifferentHistories` tests the rule. It costs a wait in a federation where only some banks name their base, with the same remedy as for the others.
 A bank that sends a real update with `--no-base` is still not protected, since holders cannot tell it from the agreed model.
+
+## Agreed models that differ
+
+A bank that has trained, and sends weights with no base to the first round after a restore, now names a keyed hash of them as its lost result. The holders already unmask no set in which two such differ, so no format changes.
+`TestNoUpdateThatNamesNoBaseJoinsAnAgreedModel` shows that for whole weights and for differences. Banks that have never named a base send measurements, which must differ, and so are left alone.
+So a bank of whole weights that has lost its state folder, and then makes that slip, is still not protected. The cost is that the agreed files must have exactly the same values.

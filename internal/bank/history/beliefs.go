@@ -27,11 +27,14 @@ type Origin struct {
 	Lag  uint64
 	// WasFetched says that Base is taken to have been fetched, though perhaps with another state folder.
 	WasFetched bool
-	// IsUnsaid says of NoBase that the caller has not vouched for it, and may only have left the base out.
+	// IsUnsaid says that the caller has named no base. Base is then NoBase, or what a file's metadata says.
 	IsUnsaid bool `json:"-"`
 	// IsProven says that signed manifests must also show the bank to be in no round that the update follows.
 	IsProven bool `json:"-"`
 }
+
+// IsOnlyStamped reports whether nothing but a file's metadata names the base.
+func (o Origin) IsOnlyStamped() bool { return o.IsUnsaid && o.Base != NoBase }
 
 // OriginOf returns the origin of an update for round n. It notes one that names a base, and otherwise returns
 // that with the latest base that was ever named for the same values. So leaving the base out frees no values.
