@@ -32,7 +32,8 @@ def test_batch_normalization_survives_a_round_and_a_restart(clip: bool, kits_hav
     layout = shared_tensors(model, "base")
     if kits_have_statistics:
         layout |= {name: tensor for name, tensor in model.state_dict().items() if "running" in name}
-    with sealedsum.local_cluster(layout, banks=1, tolerance=1e-5) as cluster:
+    local = "*.running_*" if kits_have_statistics else ()
+    with sealedsum.local_cluster(layout, banks=1, tolerance=1e-5, local=local) as cluster:
         (bank,) = cluster.banks()
         SharedBase(bank, model, shared="base", clip=clip).exchange(weight=1)
         torch.testing.assert_close(model(amounts), before, rtol=0, atol=1e-2)
