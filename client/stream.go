@@ -31,10 +31,13 @@ type Update struct {
 	Round, Base, Lag, Weight uint64
 	// IsStamped says that [Bank.BaseIn] gave the base, as for [Bank.SubmitStamped].
 	IsStamped bool
+	// IsOnlyStamped says that the user has not named that base too. IgnoresStamps, with NoBase, frees the values
+	// from any base that an earlier call had only in that way.
+	IsOnlyStamped, IgnoresStamps bool
 	// ClipsMoves cuts each move down to the step bound, in a model of differences, where it would be refused. It is
 	// for weights that were trained on from an update that reached no round, and so have more than one round's training.
 	ClipsMoves bool
-	// IsUnsaid says that the user named no base. If Base is NoBase, that gets [ErrBadUpdate] after round 1.
+	// IsUnsaid says that Base is NoBase only because the user named none. After round 1, that gets [ErrBadUpdate].
 	IsUnsaid bool
 	// KeepsGiven has [Bank.GiveBase] return [ErrBadRequest] rather than replace other values that a call without it
 	// gave. It is for a program that gives whatever values it has, at each of its starts.
@@ -53,6 +56,7 @@ func (b *Bank) SubmitFrom(ctx context.Context, u Update) (*Submission, error) {
 		return nil, publicError(refusal.New(refusal.BadUpdate, "the update has no Source: give it one"), nil)
 	}
 	from := history.Origin{Base: round.Number(u.Base), Lag: u.Lag, WasFetched: u.IsStamped, IsUnsaid: u.IsUnsaid}
+	from.IsOnlyStamped, from.IgnoresStamps = u.IsOnlyStamped, u.IgnoresStamps
 	values := newFloats(interruptible{u.Source, ctx, b.lifetime}, u.Parameters)
 	values.clipsMoves, values.statement = u.ClipsMoves, u.Statement
 	return b.submitPlaintext(ctx, u.Round, from, u.Weight, values)

@@ -14,6 +14,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
 	"github.com/sealedsum/sealedsum/internal/bank/history"
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
+	"github.com/sealedsum/sealedsum/internal/bank/spool"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
@@ -104,6 +105,23 @@ func (b *Bank) compareDuplicate(err error, l label) error {
 	if receipt, ok := remote.ReceiptIn(err); ok {
 		refused, _ := errors.AsType[*refusal.Error](err)
 		refused.SameValues = b.state.HasSigned(l.Label, receipt.Nonce)
+	}
+	return err
+}
+
+// compareUnderOldKey is compareDuplicate for integers, whose round may have had a key that is no longer used.
+func (b *Bank) compareUnderOldKey(err error, n round.Number, values plaintext) error {
+	whole, areWhole := values.(*integers)
+	receipt, hasReceipt := remote.ReceiptIn(err)
+	if !areWhole || !hasReceipt {
+		return err
+	}
+	refused, _ := errors.AsType[*refusal.Error](err)
+	for _, key := range b.spoolKeys(n) {
+		if !refused.SameValues && whole.scan(key.Plan(), func([]int64, int) error { return nil }) == nil {
+			sent := spool.Label{Round: n, Values: plaintextTag(key.Key, whole.digest())}
+			refused.SameValues = b.state.HasSigned(sent, receipt.Nonce)
+		}
 	}
 	return err
 }

@@ -6,7 +6,8 @@ It was a known issue of 0.1.0. A bank that forgot `--ignore-metadata` once could
 
 **The cause.** The state folder noted a file's base before the call was refused, as if the user had named it.
 
-**The fix.** A base that only the metadata names is noted when the update is about to be signed. One that `--after` names is noted at once, as before.
+**The fix.** The note says if only the metadata named the base, and `--ignore-metadata --no-base` passes over such a note. One that `--after` has named binds as before.
+A first attempt wrote the note only once the update was signed, and did nothing, since the node refuses only after that.
 
 **The test.** The script `forgotten-ignore-metadata`, which was expected to fail.
 

@@ -104,3 +104,27 @@ def test_numbers_that_are_submitted_again_are_summed_only_among_the_same_banks()
             with pytest.raises(sealedsum.Terms, match="not among just the banks"):
                 send(4, [11])
         assert banks[1].submit({"frauds": np.array([23])}, round=4, among="any")
+
+
+def test_a_call_can_be_repeated_in_another_order_and_after_a_new_key(tmp_path: Path) -> None:
+    rows = np.random.default_rng(0).lognormal(3, 1, (5000, 4)).round(2)
+    with local_cluster(Statistics.layout(), banks=1) as cluster:
+        (bank,), mail = cluster.banks(), tmp_path / "key.mail"
+        first = Statistics(bank, round=1, wait=PATIENCE_S).moments(rows).mean
+        assert (Statistics(bank, round=1).moments(rows[::-1]).mean == first).all()
+        command("key", "rotate", "--authority", cluster.dir / "authority", "--out", mail)
+        command("publish", "--kit", cluster.operator_kit, mail)
+        assert (Statistics(bank, round=1).moments(rows).mean == first).all()
+        with pytest.raises(sealedsum.Duplicate):
+            Statistics(bank, round=1).moments(rows[1:])
+
+
+def test_a_tree_gets_no_total_that_its_leaf_cannot_hold() -> None:
+    with local_cluster({"counts": np.zeros(2, np.int64)}, banks=2) as cluster:
+        for bank in cluster.banks():
+            bank.submit({"counts": np.array([1_500_000_001, -1], np.int32)}, round=1)
+        totals = bank.fetch(1, wait=PATIENCE_S)
+    for dtype in np.int32, np.uint64, np.float32:
+        with pytest.raises(sealedsum.BadRequest, match="cannot hold"):
+            totals.like({"counts": np.zeros(2, dtype)})
+    assert totals.like({"counts": np.zeros(2, np.float64)})["counts"].tolist() == [3_000_000_002, -2]

@@ -27,23 +27,31 @@ type Origin struct {
 	Lag  uint64
 	// WasFetched says that Base is taken to have been fetched, though perhaps with another state folder.
 	WasFetched bool
-	// IsUnsaid says that the caller has named no base. Base is then NoBase, or what a file's metadata says.
+	// IsUnsaid says of NoBase that the caller has not vouched for it, and may only have left the base out.
 	IsUnsaid bool `json:"-"`
+	// IsOnlyStamped says that nothing but a file's metadata has named Base. Such a note does not bind a later call
+	// that IgnoresStamps.
+	IsOnlyStamped bool `json:",omitempty"`
+	IgnoresStamps bool `json:"-"`
 	// IsProven says that signed manifests must also show the bank to be in no round that the update follows.
 	IsProven bool `json:"-"`
 }
-
-// IsOnlyStamped reports whether nothing but a file's metadata names the base.
-func (o Origin) IsOnlyStamped() bool { return o.IsUnsaid && o.Base != NoBase }
 
 // OriginOf returns the origin of an update for round n. It notes one that names a base, and otherwise returns
 // that with the latest base that was ever named for the same values. So leaving the base out frees no values.
 func (d Dir) OriginOf(n round.Number, values round.Hash, from Origin) (Origin, error) {
 	if from.Base != NoBase {
-		_, err := notes.WriteOnce(d.recordPath(basesDir, fmt.Sprintf("%d-%d-%d-%s", n, from.Base, from.Lag, values)), &from)
+		name := fmt.Sprintf("%d-%d-%d-", n, from.Base, from.Lag)
+		if from.IsOnlyStamped {
+			name += "stamped-"
+		}
+		_, err := notes.WriteOnce(d.recordPath(basesDir, name+values.String()), &from)
 		return from, err
 	}
 	earlier, err := d.originsOf(values)
+	if from.IgnoresStamps {
+		earlier = slices.DeleteFunc(earlier, func(noted Origin) bool { return noted.IsOnlyStamped })
+	}
 	for _, noted := range earlier {
 		if from.Base == NoBase || noted.Base >= from.Base {
 			from = noted

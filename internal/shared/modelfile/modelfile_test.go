@@ -123,17 +123,18 @@ func TestAFolderThatIsNotOneModelIsRefused(t *testing.T) {
 		return func(f folder) { f[indexFile] = strings.Replace(f[indexFile], old, new, 1) }
 	}
 	for want, spoil := range map[string]func(folder){
-		"no safetensors file":          func(f folder) { clear(f) },
-		"2.safetensors, and no single": func(f folder) { delete(f, indexFile) },
-		"has model.safetensors, model": func(f folder) { f["model.safetensors"] = f["1.safetensors"] },
-		"which the index names":        func(f folder) { delete(f, "2.safetensors") },
-		`"b" is cut short`:             func(f folder) { f["2.safetensors"] = strings.TrimSuffix(f["2.safetensors"], "@") },
-		"bytes after the last":         func(f folder) { f["2.safetensors"] += "x" },
-		"sealedsum.round=9":            func(f folder) { f["2.safetensors"] = shardsOf("9", 1, 2, 3)["2.safetensors"] },
-		"files beside it":              reindex(`"1.`, `"../1.`),
-		"the index does not say so":    reindex(`"1.`, `"2.`),
-		"which no file has":            reindex(`"c":`, `"d": "1.safetensors", "c":`),
-		"no weight_map":                reindex("weight_map", "weights"),
+		"no safetensors file":           func(f folder) { clear(f) },
+		"2.safetensors, and no single":  func(f folder) { delete(f, indexFile) },
+		"has model.safetensors, model":  func(f folder) { f["model.safetensors"] = f["1.safetensors"] },
+		"has adapter_model.safetensors": func(f folder) { f["adapter_model.safetensors"] = f["1.safetensors"] },
+		"which the index names":         func(f folder) { delete(f, "2.safetensors") },
+		`"b" is cut short`:              func(f folder) { f["2.safetensors"] = strings.TrimSuffix(f["2.safetensors"], "@") },
+		"bytes after the last":          func(f folder) { f["2.safetensors"] += "x" },
+		"sealedsum.round=9":             func(f folder) { f["2.safetensors"] = shardsOf("9", 1, 2, 3)["2.safetensors"] },
+		"files beside it":               reindex(`"1.`, `"../1.`),
+		"the index does not say so":     reindex(`"1.`, `"2.`),
+		"which no file has":             reindex(`"c":`, `"d": "1.safetensors", "c":`),
+		"no weight_map":                 reindex("weight_map", "weights"),
 	} {
 		f := shardsOf("1", 1, 2, 3)
 		spoil(f)

@@ -87,6 +87,9 @@ func OpenLike(path string) (*Model, error) {
 	default:
 		err = t.addFile(path, "")
 	}
+	if err == nil && info.IsDir() && isIndex(path) {
+		err = t.checkNoneIsLeftOut()
+	}
 	if err == nil && t.IsFolder() {
 		err = t.addModules()
 	}
@@ -95,6 +98,23 @@ func OpenLike(path string) (*Model, error) {
 		return nil, err
 	}
 	return t, nil
+}
+
+// checkNoneIsLeftOut refuses a file beside the shards that a library may load with them, such as an adapter.
+// It passes over other variants of the same model, its earlier shards, and Mistral's second copy.
+func (t *Model) checkNoneIsLeftOut() error {
+	files, _, err := modelFilesIn(t.folder)
+	stem := indexName.ReplaceAllString(t.mainName, "$1")
+	files = slices.DeleteFunc(files, func(name string) bool {
+		isIndexed := slices.ContainsFunc(t.files, func(f openFile) bool { return f.name == name })
+		return isIndexed || strings.HasPrefix(name, stem+".") || strings.HasPrefix(name, stem+"-") ||
+			strings.HasPrefix(name, "consolidated")
+	})
+	if err == nil && len(files) > 0 {
+		return fmt.Errorf("the folder has %s, which %s does not list: name the file or the index that you mean",
+			model.Some(files), t.mainName)
+	}
+	return err
 }
 
 func isIndex(name string) bool {

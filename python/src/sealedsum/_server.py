@@ -15,7 +15,9 @@ class Pace(Generic[T]):
     def __init__(self) -> None:
         self.round = 0
         """The round that the sites wait for before their next task."""
-        self._ahead: set[T] = set()
+        self._ahead: dict[T, int] = {}
+        self.has_spared = False
+        """Whether the last task left out sites that are ahead. The job then goes on if all others fail."""
 
     def note(self, receipts: Mapping[T, Receipt], summing: Container[T] = ()) -> None:
         """Takes a step's receipts, and the sites without whose metrics the next step would have no averages.
@@ -23,13 +25,21 @@ class Pace(Generic[T]):
         Receipts differ if a site's update came after the others' round had closed. The later round cannot
         publish until the others have had another task, so waiting for it would never end.
         """
-        self.round = min((receipt.round for receipt in receipts.values()), default=self.round)
-        self._ahead = {site for site in receipts if receipts[site].round > self.round and site not in summing}
+        rounds = {site: receipt.round for site, receipt in receipts.items()}
+        self.round = min((rounds or (self._ahead if self.has_spared else {})).values(), default=self.round)
+        self._ahead = {site: n for site, n in rounds.items() if n > self.round and site not in summing}
+
+    def note_extra(self, first: Mapping[T, Receipt], extra: Mapping[T, Receipt]) -> None:
+        """Takes the receipts of the sites that were `behind`. One that has none holds nobody back."""
+        lagging = set(behind(first))
+        self.note({site: receipt for site, receipt in first.items() if site not in lagging} | dict(extra))
 
     def to_train(self, sampled: Iterable[T]) -> list[T]:
         """Leaves out the sites that have an update in the next round already, unless no other is left."""
         sites = list(sampled)
-        return [site for site in sites if site not in self._ahead] or sites
+        chosen = [site for site in sites if site not in self._ahead] or sites
+        self.has_spared = len(chosen) < len(sites)
+        return chosen
 
 
 def behind(receipts: Mapping[T, Receipt]) -> list[T]:

@@ -41,13 +41,28 @@ def rebuild(tree: Any, tensors: Mapping[str, Any], optional: frozenset[str]) -> 
         if name not in tensors:
             return fill(node, f"{name}.") if _is_branch(node) else node
         dtype = getattr(node, "dtype", None)
-        return tensors[name].astype(dtype, copy=False) if isinstance(dtype, np.dtype) else tensors[name]
+        return _as_type(name, tensors[name], dtype) if isinstance(dtype, np.dtype) else tensors[name]
 
     if not _is_branch(tree):
         raise BadRequest(f"a tree is a dictionary, list or tuple of arrays, not a {type(tree).__name__}")
     if lacking := tensors.keys() - optional - flatten(tree, tensors).keys():
         raise BadRequest(f'the tree has no "{min(lacking)}": give one like that which was submitted')
     return fill(tree, "")
+
+
+def _as_type(name: str, values: Any, dtype: np.dtype[Any]) -> Any:
+    """An average may be rounded, but must stay finite. A total must stay exact."""
+    with np.errstate(all="ignore"):
+        cast = values.astype(dtype, copy=False)
+        if values.dtype.kind == "i":
+            fits = np.array_equal(cast.astype(values.dtype), values) and np.array_equal(cast < 0, values < 0)
+        else:
+            fits = np.array_equal(np.isfinite(cast), np.isfinite(values))
+    if not fits:
+        raise BadRequest(
+            f'"{name}" has values that {dtype} cannot hold: give that leaf the type {values.dtype}'
+        )
+    return cast
 
 
 def _leaves(node: Any, prefix: str, known: Container[str]) -> Iterator[tuple[str, Any]]:

@@ -9,7 +9,7 @@ from unittest.mock import Mock
 
 import numpy as np
 import pytest
-from flwr.app import ArrayRecord
+from flwr.app import ArrayRecord, Error
 from flwr.clientapp import ClientApp
 from nvflare.app_common.abstract.fl_model import FLModel
 from nvflare.app_common.workflows.fedavg import FedAvg
@@ -17,7 +17,7 @@ from safetensors.numpy import save_file
 
 import sealedsum
 import sites
-from sealedsum import _metrics, _site
+from sealedsum import _metrics, _outer_errors, _site
 from sealedsum.flare import RECEIPT, LiveSitesFedAvg, ReceiptAggregator
 from sealedsum.flower import SealedSumFedAvg, SealedSumMod
 from support import PATIENCE_S, command, eventually
@@ -115,6 +115,43 @@ def test_flare_gives_one_more_task_to_a_site_that_is_a_round_behind() -> None:
     for site, round in ("ahead", 2), ("behind", 1):
         server.accept_model(answer(site, round))
     assert server.level(lambda asked, _: [answer("behind", 2)] * (asked == ["behind"])) == 2
+
+
+def test_a_site_that_fails_its_extra_task_holds_nobody_back() -> None:
+    server = ReceiptAggregator()
+    server.info = print
+    for site, round in ("ahead", 2), ("sound", 1), ("failed", 1):
+        server.accept_model(answer(site, round))
+    server.aggregate_model()
+    assert server.level(lambda *_: [answer("sound", 2)]) == 2
+    assert server.pace.to_train(["ahead", "sound", "failed"]) == ["ahead", "sound", "failed"]
+
+
+def test_a_job_goes_on_if_only_the_sites_that_are_behind_had_a_task_and_those_failed() -> None:
+    server = ReceiptAggregator()
+    server.info = print
+    for site, round in ("ahead", 3), ("behind", 2):
+        server.accept_model(answer(site, round))
+    server.aggregate_model()
+    assert server.pace.to_train(["ahead", "behind"]) == ["behind"]
+    server.reset_stats()
+    server.aggregate_model()
+    assert server.pace.round == 3
+    assert server.pace.to_train(["ahead", "behind"]) == ["ahead", "behind"]
+    with pytest.raises(sealedsum.BadRequest, match="no site returned a receipt"):
+        server.aggregate_model()
+
+
+def test_flower_sends_no_words_of_an_error_outside_the_mod(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(Error, "__init__", Error.__init__)
+    _outer_errors.hide_words()
+    own, outer = sealedsum.BadRequest("this node has no kit"), ValueError("JANE DOE")
+    _outer_errors.allow(own)
+    for error in own, outer:
+        try:
+            raise error
+        except Exception:
+            assert (Error(2, str(error)).reason == str(error)) == (error is own)
 
 
 def test_the_first_use_of_an_added_model_waits_out_an_outage(monkeypatch: pytest.MonkeyPatch) -> None:
