@@ -195,7 +195,7 @@ def test_tied_weights_come_back_equal() -> None:
 def test_plain_submit_takes_a_whole_model(caplog: pytest.LogCaptureFixture) -> None:
     with sealedsum.local_cluster(model_of(1), banks=2, local=["*.running_*", "attention"]) as cluster:
         assert "the bound is 2048" in caplog.text
-        cluster.add_model("again", model_of(1))
+        cluster.add_model("again", model_of(1), local=["*.running_*", "attention"])
         for model in None, "again":
             first, second = cluster.banks(model)
             assert first.layout.keys() == SHARED

@@ -27,12 +27,12 @@ def to_seconds(times: NDArray[np.generic]) -> NDArray[np.float64]:
 
 
 def from_first(times: NDArray[np.generic]) -> tuple[Fraction, NDArray[np.float64]]:
-    """Returns the earliest time, exactly, and how much later each is, in order. Both are seconds."""
+    """Returns the first time that is not missing, exactly, and how much later each is. Both are seconds."""
     ticks, missing, unit, multiple = _ticks(times)
     tick = _length(unit, multiple)
     if missing.all():
         return Fraction(0), np.zeros(0)
-    known = np.sort(ticks[~missing])
+    known = ticks[~missing]
     high, low = np.divmod(known, 1 << 32)  # A difference may not fit an int64.
     return int(known[0]) * tick, ((high - high[0]) * 2.0**32 + (low - low[0])) * float(tick)
 
