@@ -7,6 +7,7 @@ Entries are not updated when later work changes a figure or [a word](places.md#o
 | --- | --- |
 | **The bugs** | |
 | [bugs](bugs/README.md) | one file for each bug that an independent check has found, and whether it is mended |
+| [suspicions-and-gaps](suspicions-and-gaps.md) | what was seen only once, and the gaps in the tests |
 | [checked-tests](checked-tests/README.md) | the tests that those mends changed, and an independent verdict on each |
 | [mends-before-51b61273](mends-before-51b61273.md) | what users noticed of the mends of bugs 1 to 227 |
 | [operators-slips](operators-slips.md) | a lower retention, an address as a folder, and a disk that is not mounted |
