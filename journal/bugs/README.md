@@ -1,7 +1,7 @@
 # Bugs
 
 Independent checks of commit 3bbdef7 found bugs 1 to 89, which are in order, worst first. Later numbers were found while those were being mended.
-Independent testers of commit 5a25a4ca found 307 to 436. The testers are models.
+Independent testers of commit 5a25a4ca found 307 to 436, and those of release 0.1.0 found the bugs from 593 on. The testers are models.
 Each file says how the bug showed, what caused it, how it was mended, which test shows it, what the mend cost, and what an independent attack on it found.
 Whatever is still open is also in [the known issues](../../docs/known-issues.md), and what no code can fix is in [the limits](../limits.md).
 
@@ -598,3 +598,41 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [590](590-a-bank-dials-a-lost-node-as-the-round-closes.md) | A bank that dials a lost node just as the last queue ends can be left out | open |
 | [591](591-repeated-numbers-as-their-sum-publishes.md) | Numbers that are repeated just as their sum publishes can go to other banks | fixed |
 | [592](592-a-restore-that-most-nodes-cannot-unpack.md) | After a restore that most nodes could not unpack, the advice is to override | fixed |
+| [593](593-a-restore-drops-a-revert-to-its-last-round.md) | A restore drops a revert to the backup's last round | fixed |
+| [594](594-a-restore-replays-reverts-and-pins.md) | A restore replays reverts and pins without the rounds between them | fixed |
+| [595](595-a-proposal-outlasts-a-restore.md) | A withdrawn proposal stands again after a restore | fixed |
+| [596](596-a-repeated-revert-discards-a-new-round.md) | A repeated revert discards a good round | fixed |
+| [597](597-the-first-operators-restore-revokes-a-node.md) | The first operator's restore revokes a node | fixed |
+| [598](598-a-restore-is-refused-after-cert-rotate.md) | A restore is refused while the authorities are being replaced | fixed |
+| [599](599-the-audit-log-shows-who-has-declined.md) | The audit log shows which bank has declined | fixed |
+| [600](600-the-audit-log-misses-orders.md) | The audit log misses orders after a restore, and those of a removed model | fixed |
+| [601](601-a-reason-forges-a-line.md) | An operator's reason forges a line of the lineage | fixed |
+| [602](602-two-operators-publish-leaves-a-round-stuck.md) | Two operators' publish leaves the open round stuck | fixed |
+| [603](603-bank-list-omits-a-bank-that-is-not-enrolled.md) | `bank list` omits a bank that is not enrolled | fixed |
+| [604](604-a-wrong-pin-is-tried-without-end.md) | A wrong PIN is tried without end | fixed |
+| [605](605-a-slow-signer-cannot-submit.md) | A bank whose signatures take 2 s cannot submit | fixed |
+| [606](606-three-disagreements-with-libraries.md) | Three places disagree with what they depend on | fixed |
+| [615](615-returning-sites-get-too-few-shards.md) | Sites that return get only some shards back, and others stay in one site | fixed |
+| [616](616-a-slow-site-gets-no-replica.md) | A slow site gets no replica, so rounds rest on one site | fixed |
+| [626](626-revoking-replaced-holders.md) | Revoking key holders that a new key has replaced strands the open round's receipts | fixed |
+| [627](627-a-new-shape-hides-an-expulsion.md) | After a new shape, `publish` does not wait for the open rounds | fixed |
+| [628](628-another-plan-drops-the-holders.md) | The steps for a key with another plan drop the key holders in silence | fixed |
+| [629](629-no-spare-with-an-existing-etcd.md) | A federation with an existing etcd cannot be dealt a spare node | fixed |
+| [630](630-a-recovery-forces-a-key-that-awaits-consent.md) | A recovery forces a key that awaits the banks' consent | fixed |
+| [631](631-one-operator-reverts-an-upgraded-federation.md) | One operator can revert a federation from before the rule of two | open |
+| [632](632-unfinished-uploads-fill-the-disks.md) | Unfinished uploads fill every disk, and the round stops for good | open |
+| [633](633-full-disks-never-come-back.md) | One disk is full for half a minute, and the whole cluster stays down | open |
+| [634](634-waiting-banks-take-every-connection.md) | Banks that wait for the result take every connection, and the quorum never comes | open |
+| [635](635-many-retained-rounds-slow-the-start.md) | A node's start grows with the square of the retained rounds | partly fixed |
+| [636](636-moving-retained-rounds-stops-receipts.md) | Receipts stop while many retained rounds move off a lost site | open |
+| [637](637-a-site-that-cannot-call-out.md) | A site that cannot call out stops a busy round | open |
+| [638](638-two-replicas-that-cannot-sign.md) | Two replicas that cannot call out stop a small round | open |
+| [639](639-a-hung-log-keeps-its-vote.md) | A voter whose log hangs keeps its vote, unnoticed | open |
+| [640](640-a-missed-receipt-waits-for-a-dead-node.md) | One dead node keeps a bank from the receipt that it missed, though the round has published | open |
+| [641](641-a-short-outage-over-the-deadline.md) | A round closes on a bank that asked in time, after a short outage over the deadline | open |
+| [642](642-the-lead-goes-back-and-forth.md) | The ledger's lead goes back and forth without end | open |
+| [643](643-marks-come-off-a-starved-node.md) | The mark for slowness comes off a node that is still starved | open |
+| [644](644-a-fault-at-full-nodes.md) | A starved site, or a cut between two, holds up the receipts of full nodes | open |
+| [645](645-a-bank-whose-weight-is-needed.md) | Revoking a bank whose weight the open round needs strands its receipts | fixed |
+| [646](646-stalled-holders-and-the-close.md) | A round closes on a punctual bank while key holders stall | open |
+| [647](647-plain-manifests-outlast-encryption.md) | Unencrypted manifests stay in S3 once a job encrypts | fixed |
