@@ -1,6 +1,6 @@
 # Bug 633: one disk is full for half a minute, and the whole cluster stays down
 
-Status: open. No fix has been tried yet.
+Status: open. Only the advice is fixed: the status quotes the problem of a node that answers, and advises revoking only silent ones.
 
 An independent tester of the limits found it at 52238234. It breaks §F3 and §F9. No receipt is lost, and no sum is wrong.
 
@@ -8,6 +8,6 @@ An independent tester of the limits found it at 52238234. It breaks §F3 and §F
 
 **The cause.** A full node's shards move to nodes that have no room for them. Each then waits for the room of that larger share, and the pieces of broken uploads are never deleted.
 
-**The fix to try.** Move a shard only to a node with room, and never advise revoking a node that answers.
+**The fix to try.** Move a shard only to a node with room.
 
-**The test** that is expected to fail is `TestTheStatusAdvisesRevokingNoNodeThatIsOnlyFull`, which shows only the advice.
+**The test** that is expected to fail is `TestRoundsGoOnOnceAFullDiskHasItsRoomBack`. `TestTheStatusAdvisesRevokingNoNodeThatIsOnlyFull` passes.

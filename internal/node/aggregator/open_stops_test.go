@@ -81,17 +81,13 @@ func TestUploadsThatAreLetInTogetherCanAllFinish(t *testing.T) {
 }
 
 func TestTheStatusAdvisesRevokingNoNodeThatIsOnlyFull(t *testing.T) {
-	if knownbug.Stands(t, "bug 633", "the status advises") {
-		return
-	}
 	withWholeNodes(t, clusterShape{nodes: 5, banks: 4, quorum: 4, diskBytes: ampleDisk}, func(x *wholeNodes) {
 		for _, name := range x.all()[1:] {
-			x.disks[name].mu.Lock()
-			x.disks[name].capacity = 0
-			x.disks[name].mu.Unlock()
+			x.disks[name].resize(0)
 		}
 		x.within(time.Minute, func() bool { return x.submit(1, 0) == nil })
-		if why := must.Get(must.Get(x.node(nodeName(0))).Status.Status(x.Context())).Why; strings.Contains(why, "revoke") {
+		why := must.Get(must.Get(x.node(nodeName(0))).Status.Status(x.Context())).Why
+		if strings.Contains(why, "revoke") || !strings.Contains(why, "cannot write") {
 			x.Fatalf("the status advises: %s", why)
 		}
 	})
@@ -117,4 +113,52 @@ func TestAMissedReceiptOfARetiredRoundDoesNotWaitForADeadNode(t *testing.T) {
 			x.Fatal("a bank that is in a published round cannot get its receipt")
 		}
 	})
+}
+
+// The disks have little to spare, and carry the rounds until the only node of one zone is full for a while.
+func TestRoundsGoOnOnceAFullDiskHasItsRoomBack(t *testing.T) {
+	if knownbug.Stands(t, "bug 633", "the fault has gone, and") {
+		return
+	}
+	for try := 0; try < 10 && !t.Failed(); try++ { // The nodes race for the room, and get by in about one run of six.
+		fillOneDiskForAWhile(t)
+	}
+}
+
+func fillOneDiskForAWhile(t *testing.T) {
+	shape := clusterShape{nodes: 5, banks: 3, quorum: 3, diskBytes: 5.25 * updateBytes}
+	shape.before = func(x *wholeNodes) {
+		x.inZones("aacbb")
+		x.disks["node-3"].capacity *= 2
+		x.genesis.Settings.RetainRounds = 1
+	}
+	withWholeNodes(t, shape, func(x *wholeNodes) {
+		publishes := func(n round.Number, within time.Duration) bool {
+			var wg sync.WaitGroup
+			for i := range 3 {
+				wg.Go(func() { x.within(within, func() bool { return x.state().Latest >= n || x.submit(n, i) == nil }) })
+			}
+			wg.Wait()
+			return x.within(within/2, func() bool { return x.state().Latest >= n })
+		}
+		for n := round.Number(1); n <= 4; n++ {
+			if !publishes(n, time.Minute) {
+				x.Fatal("the disks are too small for this test")
+			}
+			time.Sleep(10 * time.Second)
+		}
+		room := x.disks["node-3"].resize(0)
+		publishes(5, 25*time.Second)
+		x.disks["node-3"].resize(room)
+		if !publishes(5, 2*time.Minute) {
+			x.Fatalf("the fault has gone, and the round does not publish\n%s", x.describe())
+		}
+	})
+}
+
+func (d *boundedDisk) resize(capacity int64) (before int64) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	before, d.capacity = d.capacity, capacity
+	return before
 }

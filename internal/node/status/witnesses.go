@@ -22,16 +22,26 @@ func (s *Service) tooFewWitnesses(r *round.Round, nodes []api.NodeStatus) string
 	if len(awaited) == 0 {
 		waiting, awaited = awaitedBySigner(r, nodes)
 	}
-	var silent []string
-	for _, name := range awaited {
-		silent = append(silent, string(name))
-	}
-	if silent == nil {
+	if len(awaited) == 0 {
 		return ""
 	}
-	return fmt.Sprintf("Round %d has too few witnesses: %s finds %s silent or failing. Bring those back, "+
-		"or revoke the ones that are gone for good, with 'sealedsum revoke --node'.",
-		r.Number, waiting, strings.Join(silent[:min(len(silent), maxNamed)], ", "))
+	var all, silent []string
+	var advice string
+	for _, name := range awaited {
+		all = append(all, string(name))
+		i := slices.IndexFunc(nodes, func(n api.NodeStatus) bool { return n.Name == name && n.Health != nil })
+		if i < 0 || nodes[i].Health.Problem == "" {
+			silent = append(silent, string(name))
+		} else if advice == "" { // Its disk may have the last copies, so it must not be revoked.
+			advice = fmt.Sprintf(" Mend those that answer: %s says %q.", name, nodes[i].Health.Problem)
+		}
+	}
+	if silent != nil {
+		advice += " Bring back those that do not answer you, or revoke the ones that are gone for good, " +
+			"with 'sealedsum revoke --node'."
+	}
+	return fmt.Sprintf("Round %d has too few witnesses: %s finds %s silent or failing.%s",
+		r.Number, waiting, strings.Join(all[:min(len(all), maxNamed)], ", "), advice)
 }
 
 // awaitedBySigner returns the first node that says that it waits for others. It may lie, so only listed names count.
