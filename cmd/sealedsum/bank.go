@@ -79,11 +79,6 @@ func weightsCommand(mayEnrol bool, cmd *cobra.Command) *cobra.Command {
 				return err
 			}
 		}
-		if isNew && c.First != nil {
-			if err := warnUnlessInFirstModel(ctx, cmd, c.First, bank); err != nil {
-				return err
-			}
-		}
 		// The key has little room for a bank that is lighter than those that it was planned for.
 		hasLeast := func(m policy.Member) bool { return m.Least > 1 }
 		if *least == 0 && isNew && slices.ContainsFunc(ledger.Members, hasLeast) {
@@ -104,17 +99,6 @@ func weightsCommand(mayEnrol bool, cmd *cobra.Command) *cobra.Command {
 		}
 		return printOutcome(cmd, outcome, fmt.Sprintf("%s takes part with a cap of %d", bank, *limit))
 	})
-}
-
-// warnUnlessInFirstModel does not refuse, since an operator may enrol a bank in its models in any order.
-func warnUnlessInFirstModel(ctx context.Context, cmd *cobra.Command, first *remote.Cluster, bank round.Bank) error {
-	ledger, err := first.AgreedPolicy(ctx)
-	if err != nil || slices.ContainsFunc(ledger.Members, func(m policy.Member) bool { return m.Bank == bank }) {
-		return err
-	}
-	cmd.PrintErrf("Warning: %s cannot open this model until it is in the first model too: enrol it without --model. "+
-		"To keep it out of that model's rounds, which it can then read, suspend it there.\n", bank)
-	return nil
 }
 
 func newBankSuspendCommand() *cobra.Command {

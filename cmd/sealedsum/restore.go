@@ -167,8 +167,9 @@ func (r *restoration) plan(founders []policy.Founder) policy.RestorePlan {
 		}
 	}
 	latest := map[string]round.Number{}
+	strangers := r.known.Revoked
 	for _, e := range r.backup {
-		latest[e.Model] = e.Ledger.Head.Latest
+		latest[e.Model], strangers = e.Ledger.Head.Latest, e.Ledger.Strangers(strangers)
 	}
 	lostModels := slices.DeleteFunc(slices.Sorted(maps.Keys(r.known.Newest)), func(name string) bool {
 		_, isSaved := latest[name]
@@ -177,7 +178,7 @@ func (r *restoration) plan(founders []policy.Founder) policy.RestorePlan {
 	return policy.RestorePlan{
 		Latest: latest, LostModels: lostModels, DespiteLostRounds: isDespiteLostRounds(r.cmd),
 		Backup: r.backup.Hash(), Key: r.ledger.BaseKey(), LaterKeys: r.laterKeys(), Founders: founders,
-		Out: policy.SetOf(r.ledger.Revoked, r.known.Revoked).Sorted(), Strangers: r.ledger.Strangers(r.known.Revoked),
+		Out: policy.SetOf(r.ledger.Revoked, r.known.Revoked).Sorted(), Strangers: strangers,
 		Newest: r.known.highest(), Since: r.known.since(slices.Collect(maps.Keys(r.known.Newest)), backedUp).UTC(),
 		Time: now,
 	}

@@ -20,6 +20,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
 func newRoundResumeCommand() *cobra.Command {
@@ -146,7 +147,7 @@ func resume(
 type restored struct {
 	cmd          *cobra.Command
 	first, model *remote.Cluster
-	ledger       *policy.Snapshot // the first model's
+	ledger       *policy.Snapshot // the first model's, with the banks of all
 	seen         seen
 	isResumed    bool // is true if the command only repeats one that has worked
 }
@@ -157,6 +158,16 @@ func readRestore(ctx context.Context, cmd *cobra.Command, c *remote.Cluster, n r
 	if err != nil {
 		return r, err
 	}
+	// A bank of any model is no stranger. A model that cannot be read holds no revocation up.
+	_ = operate.InAddedModels(ctx, r.first, &api.Outcome{Models: r.ledger.Models}, func(added *remote.Cluster) error {
+		soon, cancel := context.WithTimeout(ctx, timing.LedgerRequest)
+		defer cancel()
+		its, err := added.AgreedPolicy(soon)
+		if err == nil {
+			r.ledger.Members = append(r.ledger.Members, its.Members...)
+		}
+		return err
+	})
 	r.seen, err = readSeen(stateFolderOf(cmd), r.ledger.Head.Founding)
 	if err != nil {
 		return r, err

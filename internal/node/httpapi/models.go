@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/sealedsum/sealedsum/internal/node/aggregator"
+	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
@@ -69,6 +70,39 @@ func (s *Server) absentModel(c *call) error {
 		return err
 	}
 	return refusal.New(refusal.Unavailable, "model %s is starting on this node; try another", name)
+}
+
+// authorizeByLedger lets a bank of any added model read the first model's orders, since those tell it of its own.
+func (s *Server) authorizeByLedger(c *call) error {
+	err := s.Node.View.Authorize(c.Context(), c.caller)
+	isOfAllModels := c.Pattern == ordersPattern || c.Pattern == modelPattern
+	if !isOfAllModels || c.caller.Role != identity.Bank || !refusal.Is(err, refusal.Forbidden) {
+		return err
+	}
+	for _, name := range s.state().ModelNames() {
+		its := error(refusal.New(refusal.Unavailable, "model %s is starting on this node; try another", name))
+		if other := s.model(name); other != nil {
+			its = other.Node.View.Authorize(c.Context(), c.caller)
+		}
+		if its == nil {
+			return nil
+		} else if !refusal.Is(its, refusal.Forbidden) && c.checkRevoked(s.state()) == nil {
+			err = its
+		}
+	}
+	return err
+}
+
+// isInAddedModel reports whether a revocation names a bank on some added model's roster.
+func (s *Server) isInAddedModel(ctx context.Context, r *round.Revocation) bool {
+	if r == nil || r.Role != string(identity.Bank) || s.state().CheckEnrolled(round.Bank(r.Name)) == nil {
+		return false
+	}
+	return slices.ContainsFunc(s.state().ModelNames(), func(name string) bool {
+		other := s.model(name)
+		return other != nil &&
+			other.Node.View.Check(ctx, func(its *rules.State) error { return its.CheckEnrolled(round.Bank(r.Name)) }) == nil
+	})
 }
 
 // neededByModels says why an added model cannot do without a draining node yet, or returns "".

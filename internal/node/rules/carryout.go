@@ -122,7 +122,8 @@ func (s *State) revoke(o *policy.Order, h Handover) (*Change, error) {
 	switch identity.Role(o.Revoke.Role) {
 	case identity.Bank:
 		// Only a restore can have lost a bank's enrolment. At any other time the name is misspelt.
-		if _, enrolled := s.Members[round.Bank(name)]; !enrolled && (s.Model != "" || !s.awaitsResumption()) {
+		_, enrolled := s.Members[round.Bank(name)]
+		if !enrolled && !h.IsInAddedModel && (s.Model != "" || !s.awaitsResumption()) {
 			return nil, policy.NotEnrolled(round.Bank(name))
 		}
 		if open := s.Current(); open != nil && s.Members[round.Bank(name)].CapIn(open.Number) > 0 {

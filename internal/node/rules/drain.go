@@ -67,6 +67,8 @@ type Handover struct {
 	Proven *policy.Tip
 	// OtherModels, if not empty, says why an added model still needs the node.
 	OtherModels string
+	// IsInAddedModel is set if an added model has enrolled the bank that is to be revoked.
+	IsInAddedModel bool
 }
 
 // StillNeeded says why a draining node cannot be removed yet, or returns "".

@@ -347,7 +347,7 @@ func (s *State) CheckEnrolled(bank round.Bank) error {
 	if s.Model != "" {
 		where = "model " + s.Model
 	} else if len(s.Models) > 0 {
-		where = "the first model, without which it cannot open an added model either"
+		where = "the first model"
 	}
 	return refusal.New(refusal.Forbidden, "%q is not enrolled in %s; ask the operator", bank, where)
 }
