@@ -87,9 +87,6 @@ func TestADeadNodeIsDrainedWhileARoundLacksSignatures(t *testing.T) {
 
 func TestARunningBankFindsTheNodesThatItsKitHasGained(t *testing.T) {
 	t.Parallel()
-	if knownbug.Stands(t, "bug 99", "the bank still calls the old nodes: unavailable") {
-		return
-	}
 	t.Run("after a refresh", func(t *testing.T) {
 		inMemory(t, specOf(3, 4, 0), func(w *world) {
 			dir := dealer.BankDir(w.dir, bankName(0))

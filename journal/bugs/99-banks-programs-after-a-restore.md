@@ -1,6 +1,6 @@
 # Bug 99: After a restore onto other addresses, a bank's program never finds the cluster
 
-Status: mended in the guide only.
+Status: fixed.
 
 ## How it showed
 
@@ -34,3 +34,8 @@ In commit 2bda45d4, a bank's program looked at its kit's list of nodes whenever 
 Without its restart of the banks, `TestRestore` failed three times in five under the race detector: a call that was under way stayed with the old nodes until its patience ended.
 
 Commit 264da8ed looked before every retry. `TestOneNodeCannotHoldABankToTheOldKey` then failed, since its bank, which is to reach only the liar, could find the honest nodes in its kit. So the guide still has the restart.
+
+## The third fix
+
+A bank again looks before every retry whether its kit has changed, which costs one `stat`. That liar's bank now keeps a kit that names only the liar for as long as it is to reach no other node.
+`TestARunningBankFindsTheNodesThatItsKitHasGained` was expected to fail, and passes. The guide still has the restart, which does no harm.

@@ -98,7 +98,8 @@ func (v *victim) lyingBank(answer *api.Mail, alone bool) (bank *client.Bank, upl
 	server.TLS = v.credentials(0).ServerTLS()
 	server.StartTLS()
 	v.t.Cleanup(server.Close)
-	nodes := append([]kit.Address{{Name: v.Nodes()[0].Name, URL: server.URL}}, k.Federation.Nodes[1:]...)
+	all := v.operator.Federation().Nodes
+	nodes := append([]kit.Address{{Name: v.Nodes()[0].Name, URL: server.URL}}, all[1:]...)
 	patience := clustertest.Patience
 	if alone {
 		nodes, patience = nodes[:1], time.Second
@@ -106,7 +107,9 @@ func (v *victim) lyingBank(answer *api.Mail, alone bool) (bank *client.Bank, upl
 	must.Do(kit.SetNodes(k.Dir, nodes))
 	must.Do(os.RemoveAll(filepath.Join(k.Dir, kit.StateDir, "nodes.json")))
 	bank = must.Get(client.Open(k.Dir, client.Options{Patience: patience}))
-	must.Do(kit.SetNodes(k.Dir, k.Federation.Nodes))
+	if !alone { // A bank would find the other nodes in its kit.
+		must.Do(kit.SetNodes(k.Dir, all))
+	}
 	v.t.Cleanup(func() { bank.Close() })
 	return bank, uploads
 }

@@ -128,3 +128,11 @@ def test_a_tree_gets_no_total_that_its_leaf_cannot_hold() -> None:
         with pytest.raises(sealedsum.BadRequest, match="cannot hold"):
             totals.like({"counts": np.zeros(2, dtype)})
     assert totals.like({"counts": np.zeros(2, np.float64)})["counts"].tolist() == [3_000_000_002, -2]
+
+
+def test_a_program_that_has_gone_on_to_new_rows_can_be_started_again() -> None:
+    with local_cluster(Statistics.layout(), banks=1) as cluster:
+        for _ in range(2):
+            for round in range(1, 5):
+                statistics = Statistics(cluster.banks()[0], round=round, wait=PATIENCE_S, new_rows=round > 2)
+                assert statistics.sum(10 * round) == 10 * round

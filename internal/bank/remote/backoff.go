@@ -28,9 +28,13 @@ type backoff struct {
 	refused error
 	// expired is set once a node has shown an expired certificate, which waiting will not mend.
 	expired error
+	// findNodes is called before each pause.
+	findNodes func()
 }
 
-func (c *Cluster) backoff() *backoff { return &backoff{env: c.env, patience: c.Patience} }
+func (c *Cluster) backoff() *backoff {
+	return &backoff{env: c.env, patience: c.Patience, findNodes: c.learnFromKit}
+}
 
 // note takes in a call that has failed for now, after some time.
 func (b *backoff) note(name round.NodeName, took time.Duration, failure error) {
@@ -61,6 +65,7 @@ func (b *backoff) discount(queued time.Duration) { b.since = b.since.Add(queued)
 // wait pauses before the next attempt. If there is to be none, it returns the
 // refusal that explains why.
 func (b *backoff) wait(ctx context.Context, failure error) error {
+	b.findNodes()
 	if b.cause == nil {
 		b.since = b.env.Now()
 	}

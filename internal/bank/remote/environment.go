@@ -109,7 +109,7 @@ func (*network) IntN(n int) int                                  { return rand.I
 func New(k *kit.Kit, wrap api.Wrap) *Cluster {
 	var addresses []api.Address
 	for _, n := range k.Federation.Nodes {
-		addresses = append(addresses, api.Address{Name: round.NodeName(n.Name), URL: n.URL, Zone: k.Federation.Zones[n.Name]})
+		addresses = append(addresses, addressIn(k.Federation, n))
 	}
 	env := &network{Credentials: k.Credentials, federation: k.Federation}
 	env.dialer = transport.Dialer{Wrap: wrap, Proxy: transport.ProxyFromEnvironment, Device: k.Credentials}
@@ -121,6 +121,7 @@ func New(k *kit.Kit, wrap api.Wrap) *Cluster {
 		// One of many banks makes too few calls to learn that the nodes are busy, and each of its pings and
 		// second calls would cost them a handshake.
 		env.dialer.LeastSlowness = c.crowding()
+		c.followed = follow(k)
 	}
 	return c
 }

@@ -93,6 +93,26 @@ def test_a_site_whose_late_update_is_in_the_next_round_does_not_train_for_it_aga
     assert len({(receipt.bank, receipt.round) for receipt in strategy.receipts}) == len(tasks) == 7
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a site that is cut off holds up its job")
+def test_a_site_that_waits_for_the_nodes_holds_up_no_other() -> None:
+    """The second site stands for one that is cut off. The first is a quorum, and should go on."""
+    has_gone_on, tasks, was_held = threading.Event(), list[int](), list[bool]()
+
+    def script(bank: int, model: sites.Model) -> Any:
+        tasks.append(bank)
+        if bank == 0 and tasks.count(0) == 2:
+            has_gone_on.set()
+        elif bank == 1 and tasks.count(1) == 1:
+            cluster.banks()[0].fetch(1, wait=PATIENCE_S)
+            was_held.append(not has_gone_on.wait(3))
+        return step(bank, model)
+
+    with sealedsum.local_cluster(BASE, banks=2, quorum=1, deadline=0.1) as cluster:
+        strategy = SealedSumFedAvg(fraction_evaluate=0)
+        grid_of(cluster, script, lambda: SealedSumMod(BASE, wait=PATIENCE_S)).run(strategy, 2)
+    assert was_held == [False]
+
+
 def answer(site: str, round: int) -> FLModel:
     receipt = {"round": round, "bank": f"bank of {site}", "weight": 1, "digest": ""}
     return FLModel(params={RECEIPT: receipt}, meta={"client_name": site})
