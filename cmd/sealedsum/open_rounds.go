@@ -8,6 +8,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -131,13 +133,13 @@ func holdRound(
 type stakes struct {
 	// needy has, by model, the rounds whose receipts it would strand, and which the operator has given up.
 	needy map[string]round.Number
-	// mustStayEmpty says that it would strand any receipt that the first model's round gets meanwhile.
-	mustStayEmpty bool
+	// mustStayEmpty has the models in whose rounds it would strand any receipt that comes meanwhile. "" is the first.
+	mustStayEmpty map[string]bool
 }
 
 // weighRevocation refuses one that costs a receipt, unless the operator has given those up.
 func weighRevocation(cmd *cobra.Command, first *remote.Cluster, r round.Revocation) (*stakes, error) {
-	s := &stakes{needy: map[string]round.Number{}}
+	s := &stakes{needy: map[string]round.Number{}, mustStayEmpty: map[string]bool{}}
 	if err := s.checkKeys(cmd, first, r); err != nil {
 		return nil, err
 	}
@@ -191,7 +193,9 @@ func (s *stakes) checkKeys(cmd *cobra.Command, first *remote.Cluster, r round.Re
 		if isAtStake && status != nil && status.Receipts > 0 {
 			lost = append(lost, nameRound(c, status))
 		}
-		s.mustStayEmpty = s.mustStayEmpty || isAtStake && status != nil && c.First == nil
+		if isAtStake && status != nil {
+			s.mustStayEmpty[c.Model()] = true
+		}
 		return err
 	})
 	if lost == nil {
@@ -234,7 +238,9 @@ func (s *stakes) checkNeeds(cmd *cobra.Command, first *remote.Cluster, r round.R
 		if status != nil && status.Receipts > 0 {
 			s.needy[cmp.Or(c.Model(), policy.FirstModel)], names = status.NewestRound, append(names, nameRound(c, status))
 		}
-		s.mustStayEmpty = s.mustStayEmpty || status != nil && c.First == nil && !mayAbandon(cmd)
+		if status != nil && !mayAbandon(cmd) {
+			s.mustStayEmpty[c.Model()] = true
+		}
 		return err
 	})
 	if names == nil || mayAbandon(cmd) {
@@ -245,12 +251,23 @@ func (s *stakes) checkNeeds(cmd *cobra.Command, first *remote.Cluster, r round.R
 		strings.Join(names, "; and "), r)
 }
 
-// guard returns the context under which to give the revocation.
-func (s *stakes) guard(ctx context.Context) context.Context {
-	if s.mustStayEmpty {
-		return api.RevokingIfEmpty(ctx)
+// revoke has each model whose round must stay empty check that as it takes the order.
+func (s *stakes) revoke(ctx context.Context, first *remote.Cluster, r round.Revocation) (*api.Outcome, error) {
+	for _, name := range slices.Sorted(maps.Keys(s.mustStayEmpty)) {
+		if name == "" {
+			ctx = api.RevokingIfEmpty(ctx, name)
+			continue
+		}
+		model, err := first.ForModel(ctx, name)
+		if err == nil {
+			err = operate.RevokeIfEmpty(ctx, model, r)
+			model.CloseIdle()
+		}
+		if err != nil {
+			return nil, fmt.Errorf("in model %s, %w", name, err)
+		}
 	}
-	return ctx
+	return operate.Revoke(ctx, first, r)
 }
 
 // abandonNeedy gives up those of the rounds that are still open and still cannot publish, and adds them to abandoned.

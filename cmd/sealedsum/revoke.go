@@ -66,7 +66,7 @@ func newRevokeCommand() *cobra.Command {
 			return err
 		}
 		needy := atStake.needy
-		outcome, err := operate.Revoke(atStake.guard(ctx), c, r)
+		outcome, err := atStake.revoke(ctx, c, r)
 		if err != nil {
 			return proposeAbandoning(ctx, c, needy, err)
 		}

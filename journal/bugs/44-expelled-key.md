@@ -98,12 +98,11 @@ An independent reviewer of the known bugs listed these at 52238234, from reading
 
 | what could strand a receipt | the fix | the test |
 | --- | --- | --- |
-| It lands between the check of `revoke` and the order | If the round needs the member and is empty, the command asks the node to check that in the order's own transaction. The condition travels beside the signed order, which banks of 0.1.0 must still be able to read | `TestAReceiptThatComesJustBeforeARevocationIsNotStranded` |
+| It lands between the check of `revoke` and the order | If the round needs the member and is empty, the command asks the node to check that in the order's own transaction. An added model whose round needs the member takes the revocation first, in the same way. The condition travels beside the signed order, which banks of 0.1.0 must still be able to read | `TestAReceiptThatComesJustBeforeARevocationIsNotStranded` |
 | A model that could not be read was taken for one with no receipts | The command refuses, and names `--abandon-open-rounds`. A model that refuses the operator still holds nothing up | `TestARoundThatCannotBeReadIsNotTakenForEmpty` |
 | A new key counted a pending entry towards the quorum | The status counts the pending entries, and the key waits for a quorum of saved ones | `TestANewKeyWaitsForAQuorumOfSavedEntries`, `TestTheStatusCountsThePendingEntriesOfEveryGroup` |
 | One node said that the round was empty | Two must say so before the order is signed | `TestOneNodesWordThatARoundIsEmptyGetsNoOrderSigned` |
 
-**The cost.** A revocation needs the flag while a model's status cannot be read, and abandoning an empty round takes two more calls.
+**The cost.** If two models' rounds need the member and one gets a receipt just then, the other may have revoked it already. A revocation needs the flag while a model's status cannot be read, and abandoning an empty round takes two more calls.
 
-**What is left.** The revocation's transaction guards only the first model's round, so an added model's can still get its first receipt in those milliseconds.
-And a compromised node can keep the order for a round that really is empty until a bank has a receipt, and then file it: the witnesses do not check the condition. `TestAnOrderForAnEmptyRoundVoidsNoLaterReceipt` is expected to fail. Neither has had an attempt yet.
+**What is left.** A compromised node can keep the order for a round that really is empty until a bank has a receipt, and then file it: the witnesses do not check the condition. `TestAnOrderForAnEmptyRoundVoidsNoLaterReceipt` is expected to fail. That has had no attempt yet.

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -38,27 +39,48 @@ func (v *victim) operatorBehind(intercept func(http.ResponseWriter, *http.Reques
 	return dir
 }
 
-func isOrder(r *http.Request) bool { return r.Method == http.MethodPost && r.URL.Path == "/v1/orders" }
+func isOrder(r *http.Request) bool {
+	return r.Method == http.MethodPost && strings.HasSuffix(r.URL.Path, "/orders")
+}
+
+// operatorWhoseFirstOrderWaits returns a kit whose first order, in any model, is held up until something has been done.
+func (v *victim) operatorWhoseFirstOrderWaits(meanwhile func()) string {
+	var once sync.Once
+	return v.operatorBehind(func(w http.ResponseWriter, r *http.Request) bool {
+		if isOrder(r) {
+			once.Do(meanwhile)
+		}
+		if !strings.HasSuffix(r.URL.Path, "/status") {
+			return false
+		}
+		status := new(api.Status)
+		must.Do(v.operator.Conn("node-2").Call(v.ctx, http.MethodGet, r.URL.Path, nil, status))
+		status.Nodes = nil // The command would call those addresses from then on.
+		return json.NewEncoder(w).Encode(status) == nil
+	})
+}
 
 func TestAReceiptThatComesJustBeforeARevocationIsNotStranded(t *testing.T) {
 	v := newVictim(t, everyBankIsNeeded)
 	v.until(0, "Round 1 is open")
-	var once sync.Once
-	operator := v.operatorBehind(func(w http.ResponseWriter, r *http.Request) bool {
-		if isOrder(r) {
-			once.Do(func() { clustertest.Submit(t, v.Cluster, 1, 0) })
-		}
-		if r.URL.Path != "/v1/status" {
-			return false
-		}
-		status := must.Get(v.operator.Status(v.ctx))
-		status.Nodes = nil // The command would call those addresses from then on.
-		return json.NewEncoder(w).Encode(status) == nil
-	})
+	operator := v.operatorWhoseFirstOrderWaits(func() { clustertest.Submit(t, v.Cluster, 1, 0) })
 	v.wantOutput("revoke --bank bank-0004", operator, "round 1 has a receipt by now")
 	if !t.Failed() {
 		clustertest.Submit(t, v.Cluster, 1, 1, 2, 3)
 		must.Get(v.operator.Await(v.ctx, 1, clustertest.Patience))
+	}
+}
+
+func TestAReceiptThatAnAddedModelGetsJustBeforeARevocationIsNotStranded(t *testing.T) {
+	v := newVictim(t, everyBankIsNeeded)
+	cards := v.addModel(v.newModel("cards", nil))
+	operator := v.operatorWhoseFirstOrderWaits(func() { must.Do(v.submitTo("cards", 0, 1)) })
+	v.wantOutput("revoke --bank bank-0004", operator, "round 1 has a receipt by now")
+	for bank := 1; bank <= 3 && !t.Failed(); bank++ {
+		must.Do(v.submitTo("cards", bank, 1))
+	}
+	if !t.Failed() {
+		must.Get(cards.Await(v.ctx, 1, clustertest.Patience))
 	}
 }
 

@@ -36,6 +36,16 @@ func tipFor(ctx context.Context, c *remote.Cluster, conn *api.Conn, what policy.
 	return conn.Tip(ctx)
 }
 
+// RevokeIfEmpty revokes a member in one added model ahead of the rest, unless its open round has an entry. Once the
+// first model has the revocation it is too late to ask. If a second operator is needed, Revoke proposes it again.
+func RevokeIfEmpty(ctx context.Context, model *remote.Cluster, r round.Revocation) error {
+	_, err := revoke(api.RevokingIfEmpty(ctx, model.Model()), model, r)
+	if OnlyProposed(err) != nil {
+		return nil
+	}
+	return err
+}
+
 // revoke does not wait long for two nodes to agree, since they may be unable to until the revocation is carried out.
 // It then revokes on one node's word, and once more on that of two. The earlier of the two moments counts.
 func revoke(ctx context.Context, c *remote.Cluster, r round.Revocation) (*api.Outcome, error) {

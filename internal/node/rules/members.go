@@ -80,16 +80,16 @@ func (s *State) needsWeightOf(r *round.Round, bank round.Bank) bool {
 	return !terms.MetBy(without) && terms.MetBy(with)
 }
 
-// OnlyIfEmpty makes a revocation's change fail if the first model's open round has an entry. An operator's command asks
+// OnlyIfEmpty makes a revocation's change fail if the open round has an entry. An operator's command asks
 // for that when it has found that the round needs the member, and has no receipt to lose.
 func (s *State) OnlyIfEmpty(c *Change, r round.Revocation) error {
 	open := s.Current()
-	if c == nil || s.Model != "" || s.Revoked.Has(r) || open == nil {
+	if c == nil || s.Revoked.Has(r) || open == nil {
 		return nil
 	}
 	if s.ReceiptCount(open) > 0 {
-		return refusal.New(refusal.BadRequest, "nothing was changed, because round %d has a receipt by now, which this "+
-			"would strand. Run this again once that round has published, or add --abandon-open-rounds", open.Number)
+		return refusal.New(refusal.BadRequest, "round %d has a receipt by now, which the revocation would "+
+			"strand, so it was refused. Run this again once that round has published, or add --abandon-open-rounds", open.Number)
 	}
 	c.IfEmpty = open
 	return nil

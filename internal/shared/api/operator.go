@@ -97,7 +97,7 @@ func (c *Conn) OrderAt(
 // Give sends a signed order. A node that has it in the chain already only confirms that.
 func (c *Conn) Give(ctx context.Context, order *policy.SignedOrder) (*Outcome, error) {
 	path := "/v1/orders"
-	if ctx.Value(ifEmptyKey{}) != nil {
+	if ctx.Value(ifEmptyKey{}) == c.Model {
 		path += "?if_empty=1"
 	}
 	return callFor[Outcome](ctx, c, http.MethodPost, path, order)
@@ -105,10 +105,10 @@ func (c *Conn) Give(ctx context.Context, order *policy.SignedOrder) (*Outcome, e
 
 type ifEmptyKey struct{}
 
-// RevokingIfEmpty returns a context under which a revocation is refused if the first model's open round has an entry.
+// RevokingIfEmpty returns a context under which a revocation is refused if one model's open round has an entry.
 // That is no part of the signed order, since it only guards against a race, and every bank must be able to read those.
-func RevokingIfEmpty(ctx context.Context) context.Context {
-	return context.WithValue(ctx, ifEmptyKey{}, true)
+func RevokingIfEmpty(ctx context.Context, model string) context.Context {
+	return context.WithValue(ctx, ifEmptyKey{}, model)
 }
 
 // Preview is the answer to an instruction that is only checked.
