@@ -4,6 +4,7 @@ The sorted labels become part of the question, so banks whose labels differ get 
 Libraries are known by their attributes, since the package depends on none of them.
 """
 
+import re
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from functools import cached_property
@@ -80,8 +81,8 @@ def read(data: Any) -> Labelled:
     """The keys of a dictionary label the first axis, and the fields of a structured array the last."""
     if isinstance(data, Mapping):
         return _stack(list(data.values()), Axis(list(data)))
-    if isinstance(data, tuple) and hasattr(data, "_fields"):
-        return _stack(data, Axis(data._fields))
+    if (fields := _fields_of(data)) is not None:
+        return _stack(list(data), Axis(fields))
     if isinstance(data, list | tuple):
         return _stack(data, None) if _has_labels(data) else Labelled(_columns.to_array(data), {})
     columns = _columns.split(data)
@@ -91,6 +92,30 @@ def read(data: Any) -> Labelled:
             _columns.join([values[field] for field in fields], values.ndim), {values.ndim: Axis(fields)}
         )
     return Labelled(values, _axes(data), getattr(data, "name", None) if _is_named(data, values) else None)
+
+
+def _fields_of(record: Any) -> list[Any] | None:
+    """Returns the names in a named tuple, or in a database's row, whose `keys` are not what it yields."""
+    if isinstance(record, Mapping) or hasattr(record, "shape"):
+        return None
+    if (fields := getattr(record, "_fields", None)) is None:
+        return list(record.keys()) if callable(getattr(record, "keys", None)) else None
+    if lost := [field for field in fields if re.fullmatch(r"_\d+", field)]:
+        raise BadUpdate(
+            f'the field "{lost[0]}" has lost its name, as in itertuples if that is no identifier: '
+            f"pass the table itself, {BY_POSITION}"
+        )
+    return list(fields)
+
+
+def check_is_no_tally(data: Any) -> None:
+    """Refuses what `value_counts` gives in Polars, whose rows come in any order, with their labels beside."""
+    columns = [] if hasattr(data, "axes") else list(getattr(_axes(data).get(1), "labels", ()))
+    if len(columns) == 2 and columns[1] in ("count", "len"):
+        raise BadUpdate(
+            f'the rows of this table have no labels, so "{columns[0]}" would be summed, and not matched: '
+            f"pass dict(table.iter_rows()), {BY_POSITION}"
+        )
 
 
 def read_rows(rows: Any) -> tuple[list[NDArray[Any]], Labelled]:
@@ -174,7 +199,7 @@ def _is_named(data: Any, values: NDArray[Any]) -> bool:
 
 
 def _has_labels(data: Any) -> bool:
-    if isinstance(data, list | tuple) and not hasattr(data, "_fields"):
+    if isinstance(data, list | tuple) and _fields_of(data) is None:
         return any(not isinstance(part, int | float) and _has_labels(part) for part in data)
     return not np.isscalar(data) and bool(read(data).axes)
 

@@ -1,5 +1,6 @@
 """`Statistics` matches labels. Each bank has them in an order of its own, and gets its results in that."""
 
+import sqlite3
 from collections import namedtuple
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -7,12 +8,13 @@ from typing import Any
 
 import numpy as np
 import pandas as pd
+import polars as pl
 import pyarrow as pa
 import pytest
 from numpy.testing import assert_allclose, assert_array_equal
 
 import sealedsum
-from sealedsum import LocalCluster, Statistics
+from sealedsum import LocalCluster, Statistics, _labels
 from support import PATIENCE_S
 
 ORDERS = [["age", "amount", "score"], ["score", "age", "amount"], ["amount", "age", "score"]]
@@ -151,3 +153,21 @@ def test_labels_that_cannot_be_matched_are_refused_at_the_bank(federation: Local
     for why, ask in questions.items():
         with pytest.raises(sealedsum.BadUpdate, match=why):
             ask()
+
+
+def test_a_databases_rows_are_matched_by_their_names() -> None:
+    database = sqlite3.connect(":memory:")
+    database.row_factory = sqlite3.Row
+    for query in "select 1 as frauds, 20 as cards", "select 20 as cards, 1 as frauds":
+        rows = database.execute(query).fetchall()
+        one, (columns, table) = _labels.read(rows[0]), _labels.read_rows(rows * 3)
+        assert one.sort(one.values).tolist() == [20, 1]
+        assert [columns[i].tolist() for i in table.sort(table.values)] == [[20] * 3, [1] * 3]
+
+
+def test_labels_that_a_library_has_dropped_are_refused() -> None:
+    frame = pd.DataFrame({"card fraud": [1], "wire fraud": [2]})
+    with pytest.raises(sealedsum.BadUpdate, match="has lost its name"):
+        _labels.read_rows(list(frame.itertuples(index=False)))
+    with pytest.raises(sealedsum.BadUpdate, match="would be summed"):
+        _labels.check_is_no_tally(pl.Series("region", [1, 2, 2]).value_counts())
