@@ -13,4 +13,4 @@ A newly shared name needs consent if it is one of those, holds one, or is held b
 
 **What it cost.** To go back to an earlier shape now takes each bank's `model accept --share`, even if the tensor had only been renamed meanwhile.
 
-**The attack.** None has been made yet.
+**The attack.** Reading the fix again showed that a shape which made the tensor a constant first hid that it was dropped afterwards. Any listed name that a shape leaves out now counts.

@@ -12,4 +12,4 @@ An independent tester of secrecy found it at 52238234. One operator stated that 
 
 **What it cost.** One more consent for such a shape, also from a bank that joins after it. A new shape can still change the recorded frozen weights and settings without consent, and so test one guess at those.
 
-**The attack.** None has been made yet.
+**The attack.** Reading the fix again showed that an old consent to share a tensor covered a new sign, if a shape made it local in between. It now covers only a tensor that was never shared.

@@ -51,7 +51,7 @@ type demands struct {
 	sign, constant int
 	// tie is equal for the tensors that must be equal.
 	tie string
-	// isLocal says that sharing the tensor takes a consent of its own, if it is any secret.
+	// isLocal says that the tensor has never been shared. That takes a consent of its own, if it is any secret.
 	isLocal bool
 }
 
@@ -82,7 +82,7 @@ func (r Roles) Restricts(layouts []Layout) (names []string) {
 		names = nil
 		earlierTies := map[string]map[string]bool{}
 		for _, t := range l {
-			if before, isKnown := agreed[plainName(t.Name)]; isKnown && !before.isLocal {
+			if before, isKnown := agreed[plainName(t.Name)]; isKnown && !before.isLocal && !t.Local {
 				tie := l.demandsOn(t).tie
 				earlierTies[tie] = merged(earlierTies[tie], map[string]bool{before.tie: true})
 			}
@@ -91,12 +91,16 @@ func (r Roles) Restricts(layouts []Layout) (names []string) {
 			now := l.demandsOn(t)
 			before, isKnown := agreed[plainName(t.Name)]
 			isOld := isKnown && (t.Local || !before.isLocal) || !isKnown && i > 0 && now.constant > 0 && staysUnlisted(t.Name)
-			isStricter := now.sign > before.sign || now.constant > before.constant || len(earlierTies[now.tie]) > 1
+			isStricter := now.sign > before.sign || now.constant > before.constant ||
+				!t.Local && len(earlierTies[now.tie]) > 1
 			if isOld && isStricter && !matchesAny(r.Restricted, t.Name) {
 				names = append(names, t.Name)
-			} else {
-				agreed[plainName(t.Name)] = now
+				continue
 			}
+			if t.Local && isKnown && !before.isLocal { // An old consent to share it must not cover a new demand.
+				now.sign, now.tie, now.isLocal = before.sign, before.tie, false
+			}
+			agreed[plainName(t.Name)] = now
 		}
 	}
 	return names
@@ -117,7 +121,8 @@ type Opening struct {
 
 // Openings leaves out the tensors that patterns name.
 func Openings(layouts []Layout, patterns []string) (openings []Opening) {
-	kept, wasShared, inTheEnd := map[string]bool{}, map[string]bool{}, layouts[len(layouts)-1].sharedNames()
+	var wasShared, wasListed map[string]bool
+	kept, inTheEnd := map[string]bool{}, layouts[len(layouts)-1].sharedNames()
 	for i, l := range layouts {
 		var opened []string
 		for _, t := range l.Shared() {
@@ -131,19 +136,16 @@ func Openings(layouts []Layout, patterns []string) (openings []Opening) {
 		if opened != nil && len(kept) > 0 {
 			openings = append(openings, Opening{opened, slices.Sorted(maps.Keys(kept))})
 		}
-		isShared := l.sharedNames()
-		for _, t := range l.Local() {
+		isListed := map[string]bool{}
+		for _, t := range l {
+			name := plainName(t.Name)
 			// A constant has the founder's values, and so is no bank's secret. A statistic may have been measured since.
-			if name := plainName(t.Name); t.Role() == Local || t.IsStatistic() {
-				kept[name] = true
-			} else {
-				delete(wasShared, name)
-			}
+			isListed[name], kept[name] = true, kept[name] || t.Role() == Local || t.Local && t.IsStatistic()
 		}
-		for name := range wasShared {
-			kept[name] = kept[name] || !isShared[name]
+		for name := range wasListed {
+			kept[name] = kept[name] || !isListed[name]
 		}
-		wasShared = isShared
+		wasShared, wasListed = l.sharedNames(), isListed
 	}
 	return openings
 }

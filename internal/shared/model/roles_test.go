@@ -38,9 +38,13 @@ func TestWhatWasKeptAtHomeLeavesOnlyWithConsent(t *testing.T) {
 		layouts []Layout
 		want    []string
 	}{
-		"a new layer":         {[]Layout{shared("w", "head!"), shared("w", "head!", "header")}, nil},
-		"a new name":          {[]Layout{shared("w"), shared("w.0"), shared("w.0")}, nil},
-		"dropped":             {[]Layout{shared("w", "x"), shared("w"), shared("w", "module.x")}, []string{"module.x"}},
+		"a new layer": {[]Layout{shared("w", "head!"), shared("w", "head!", "header")}, nil},
+		"a new name":  {[]Layout{shared("w"), shared("w.0"), shared("w.0")}, nil},
+		"dropped":     {[]Layout{shared("w", "x"), shared("w"), shared("w", "module.x")}, []string{"module.x"}},
+		"a constant between": {
+			[]Layout{shared("w", "x"), {{Name: "w"}, {Name: "x", Local: true, Constant: "0"}}, shared("w"), shared("w", "x")},
+			[]string{"x"},
+		},
 		"dropped again":       {[]Layout{shared("w", "x!"), shared("w", "x"), shared("w")}, nil},
 		"a list as one":       {[]Layout{shared("w", "x.0!", "x.1!"), shared("w"), shared("w", "x")}, []string{"x"}},
 		"one as a list":       {[]Layout{shared("w", "x!"), shared("w", "x.0")}, []string{"x.0"}},
@@ -73,6 +77,7 @@ func TestANewDemandOnOldValuesNeedsConsent(t *testing.T) {
 		"withdrawn":            {[]Layout{plain, positive, plain}, nil},
 		"from the start":       {[]Layout{other, positive, positive}, nil},
 		"shared with a sign":   {[]Layout{local, positive}, nil},
+		"local between":        {[]Layout{plain, local, positive}, []string{"a"}},
 		"a constant":           {[]Layout{plain, constant}, []string{"a"}},
 		"a private constant":   {[]Layout{local, constant}, []string{"a"}},
 		"an unlisted constant": {[]Layout{other, statistic}, []string{"running_mean"}},
