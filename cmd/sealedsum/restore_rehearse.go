@@ -86,8 +86,8 @@ func (r *restoration) rehearse(ctx context.Context, genesisDir string) error {
 			return err
 		})
 	})
-	if orders.Refused != nil {
-		err = fmt.Errorf("a restore would wait, since it cannot %s", strings.Join(orders.Refused, "; or "))
+	if orders.Awaited != nil {
+		err = fmt.Errorf("a restore would wait, since it cannot %s. Back up again", strings.Join(orders.Awaited, "; or "))
 	}
 	if err == nil && r.verdict.Lacks != nil {
 		r.cmd.PrintErrf("The rehearsal's nodes served %d retained rounds whole, and resumed.\n", audited)

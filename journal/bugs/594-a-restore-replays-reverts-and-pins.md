@@ -8,7 +8,7 @@ An independent tester of the operator's tools found it at 52238234, in three for
 
 **The cause.** The restore gave each lost order again, although those orders name rounds and snapshots that were lost with them.
 
-**The fix.** `intent.Meant` works out the base, the pins, the members and the settings that the operators last meant. The restore makes that state, reads it back, and lists what it has left out. [The decision](../restore-to-a-state.md) has the rules.
+**The fix.** `intent.Meant` works out the base, the pins, the members and the settings that the operators last meant. The restore makes that state, reads it back, and lists what it has left out. The rehearsal fails wherever that would keep a restore from resuming, as lost terms do. [The decision](../restore-to-a-state.md) has the rules.
 
 **The test.** `TestRandomRestores`, and `TestRecovery/what-the-operators-last-meant`.
 

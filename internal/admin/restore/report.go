@@ -14,9 +14,8 @@ type Report struct {
 	ByHand   []string `json:"by_hand"`
 	// LeftOut are those that the backup cannot carry, or that the operators no longer meant.
 	LeftOut []string `json:"left_out,omitempty"`
-	// Awaited are those of ByHand without which no round should open, and Refused those that were tried in vain.
+	// Awaited are those of ByHand without which no round should open.
 	Awaited []string `json:"awaited,omitempty"`
-	Refused []string `json:"-"`
 	// Proposed has those that wait for a second operator.
 	Proposed error `json:"-"`
 	// NotRehearsed may need a key that only the real authority can give.
@@ -52,10 +51,7 @@ func (r *Report) Leave(order, why any, isAwaited bool) {
 	}
 }
 
-func (r *Report) refuse(order, why any) {
-	r.Leave(order, why, true)
-	r.Refused = append(r.Refused, r.Awaited[len(r.Awaited)-1])
-}
+func (r *Report) refuse(order, why any) { r.Leave(order, why, true) }
 
 func (r *Report) leaveOut(order, why any) {
 	r.LeftOut = append(r.LeftOut, fmt.Sprintf("%v (%v)", order, why))
@@ -78,6 +74,6 @@ func (r *Report) lists(order any) bool {
 func (r *Report) add(more *Report) {
 	r.Repeated, r.ByHand = append(r.Repeated, more.Repeated...), append(r.ByHand, more.ByHand...)
 	r.LeftOut, r.NotRehearsed = append(r.LeftOut, more.LeftOut...), append(r.NotRehearsed, more.NotRehearsed...)
-	r.Awaited, r.Refused = append(r.Awaited, more.Awaited...), append(r.Refused, more.Refused...)
+	r.Awaited = append(r.Awaited, more.Awaited...)
 	r.Proposed = errors.Join(r.Proposed, more.Proposed)
 }
