@@ -23,16 +23,19 @@ func seatHolders(key *ckks.Key, like string, cardFiles []string, threshold int) 
 			return nil, fmt.Errorf("%s is not what 'sealedsum-holder init' printed: %w", path, err)
 		}
 	}
-	if len(cards) == 0 && like != "" {
+	if like != "" {
 		old, err := readKey(like)
 		if err != nil {
 			return nil, err
 		}
-		if panel := old.Holders(); panel != nil {
-			threshold = cmp.Or(threshold, panel.Threshold)
+		panel := old.Holders()
+		if panel != nil && len(cards) == 0 {
 			for _, seat := range panel.Seats {
 				cards = append(cards, seat.Card)
 			}
+		}
+		if panel != nil && len(cards) == len(panel.Seats) {
+			threshold = cmp.Or(threshold, panel.Threshold)
 		}
 	}
 	if len(cards) == 0 && (key.Plan().NormLimit > 0 || threshold != 0) {

@@ -33,6 +33,8 @@ type Restores struct {
 	// Noted is the first round of the last restore by this node's disk, and heard by other nodes' word.
 	Noted round.Number
 	heard atomic.Pointer[round.Number]
+	// agreed is the round that two others have last named alike, if they have. One of them is honest.
+	agreed atomic.Pointer[round.Number]
 }
 
 func (r *Restores) marker() string { return filepath.Join(r.DataDir, newcomerMarker) }
@@ -83,8 +85,12 @@ func (r *Restores) last(m *Membership) round.Number {
 
 // Word is what this node tells the others, or nil.
 func (r *Restores) Word(m *Membership) *round.Number {
-	if !r.IsExternal || durable.MayExist(r.marker()) {
+	if !r.IsExternal {
 		return nil
+	}
+	// A disk that was lost during a restore gets no note of it. Of three nodes, the others need its word to finish.
+	if durable.MayExist(r.marker()) {
+		return r.agreed.Load()
 	}
 	return new(r.last(m))
 }
@@ -116,6 +122,9 @@ func (r *Restores) Ask(
 		}
 		if cancel(); len(words) >= 2 {
 			r.heard.Store(&words[1])
+			if r.agreed.Store(nil); words[0] == words[len(words)-1] {
+				r.agreed.Store(new(max(words[0], r.last(m))))
+			}
 			if words[1] <= r.last(m) && os.RemoveAll(r.marker()) == nil {
 				return
 			}
