@@ -71,17 +71,17 @@ func (s server) answer(request [][]byte) [][]byte {
 		return [][]byte{as[byte](s.descents[id].Histograms(int(number), as[int32](arrays[0]), as[int32](arrays[1])))}
 	case splits:
 		search := grow.Search{Rules: as[grow.Rules](arrays[0])[0], Columns: as[grow.Column](arrays[1])}
-		return bestSplits(&search, as[grow.Range](arrays[2]), as[grow.Total](arrays[3]), arrays[4])
+		return bestSplits(&search, as[grow.Leaf](arrays[2]), as[grow.Total](arrays[3]), arrays[4])
 	}
 	return nil
 }
 
 // bestSplits returns a split for each node, and the turns of those that have a gain.
-func bestSplits(search *grow.Search, ranges []grow.Range, totals []grow.Total, allowed []byte) [][]byte {
-	found, width := make([]grow.Split, len(ranges)), len(totals)/len(ranges)
+func bestSplits(search *grow.Search, leaves []grow.Leaf, totals []grow.Total, allowed []byte) [][]byte {
+	found, width := make([]grow.Split, len(leaves)), len(totals)/len(leaves)
 	var all, turns []byte
-	for i, within := range ranges {
-		found[i], turns = search.Best(totals[i*width:][:width], within, allowed[i*len(search.Columns):])
+	for i, leaf := range leaves {
+		found[i], turns = search.Best(totals[i*width:][:width], leaf, allowed[i*len(search.Columns):])
 		all = append(all, turns...)
 	}
 	return [][]byte{as[byte](found), all}

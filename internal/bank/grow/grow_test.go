@@ -16,7 +16,7 @@ func TestHistogramsHaveEachRowOnceWithAnyNumberOfThreads(t *testing.T) {
 	for i := range gradients {
 		bins[2*i], bins[2*i+1] = uint16(random.IntN(3)), uint16(random.IntN(5))
 		gradients[i] = Gradient{random.Int32() - 1<<30, random.Int32()}
-		if own := (Sum{int64(gradients[i].G), int64(gradients[i].H)}); bins[2*i] == 1 {
+		if own := (Sum{int64(gradients[i].G), int64(gradients[i].H), 1}); bins[2*i] == 1 {
 			want[bins[2*i+1]].add(own)
 			want[5].add(own)
 		}
@@ -33,7 +33,7 @@ func TestHistogramsHaveEachRowOnceWithAnyNumberOfThreads(t *testing.T) {
 
 func TestTheBestSplitKeepsTheRules(t *testing.T) {
 	// Three bins, the missing values, and the node's total.
-	histogram := []Total{{-4, 2}, {6, 2}, {-1, 2}, {-3, 2}, {-2, 8}}
+	histogram := []Total{{-4, 2, 50}, {6, 2, 50}, {-1, 2, 50}, {-3, 2, 50}, {-2, 8, 200}}
 	for name, c := range map[string]struct {
 		rules  Rules
 		column Column
@@ -43,16 +43,19 @@ func TestTheBestSplitKeepsTheRules(t *testing.T) {
 		"a falling slope":                {column: Column{Slope: -1}, want: []byte{0, 1, 1, 0}},
 		"a rising slope":                 {column: Column{Slope: 1}, want: []byte{0, 0, 1, 1}},
 		"no child is heavy enough":       {rules: Rules{MinChildWeight: 5}},
+		"no child has enough rows":       {rules: Rules{LeastRows: 101}},
+		"noise could give the rows":      {rules: Rules{LeastRows: 90, Noise: Total{Rows: 3}}},
+		"the rows are above the noise":   {rules: Rules{LeastRows: 90, Noise: Total{Rows: 2}}, want: []byte{0, 1, 1, 0}},
 		"no gain is large enough":        {rules: Rules{Gamma: 19}},
-		"noise could give the gain":      {rules: Rules{Noise: 40}},
-		"the gain is above the noise":    {rules: Rules{Noise: 4}, want: []byte{0, 1, 1, 0}},
+		"noise could give the gain":      {rules: Rules{Noise: Total{G: 2.6}}},
+		"the gain is above the noise":    {rules: Rules{Noise: Total{G: 0.8}}, want: []byte{0, 1, 1, 0}},
 		"one category against the rest": {
 			rules: Rules{MaxCatToOneHot: 4}, column: Column{IsCategory: 1}, want: []byte{0, 1, 0, 0},
 		},
 	} {
-		c.column.Slots, c.column.HasMissing = 4, 1
+		c.column.Slots, c.column.HasMissing, c.rules.MostStep = 4, 1, math.Inf(1)
 		search := Search{Rules: c.rules, Columns: []Column{c.column}}
-		split, turns := search.Best(histogram, Range{math.Inf(-1), math.Inf(1)}, []byte{1})
+		split, turns := search.Best(histogram, Leaf{math.Inf(-1), math.Inf(1), 1}, []byte{1})
 		if !slices.Equal(turns, c.want) || c.want != nil && split.Left.plus(split.Right) != histogram[4] {
 			t.Errorf("%s: got %+v with the turns %v, want %v", name, split, turns, c.want)
 		}

@@ -20,8 +20,8 @@ type Table struct {
 // sums do not depend on the order of the rows or on the number of threads.
 type Gradient struct{ G, H int32 }
 
-// Sum is the total of some gradients.
-type Sum struct{ G, H int64 }
+// Sum is the total of some gradients, and the number of rows that have one.
+type Sum struct{ G, H, Rows int64 }
 
 // Node says where a row goes next. A node whose Left is not a later node of the tree is a leaf.
 type Node struct {
@@ -80,7 +80,7 @@ func (d *Descent) Histograms(nodes int, asked, columns []int32) []Sum {
 			if sums == nil || own == (Gradient{}) {
 				continue
 			}
-			row, one := d.table.Bins[i*stride:][:stride], Sum{int64(own.G), int64(own.H)}
+			row, one := d.table.Bins[i*stride:][:stride], Sum{int64(own.G), int64(own.H), 1}
 			for _, c := range chosen {
 				sums[int(c.first)+int(row[c.number])].add(one)
 			}
@@ -98,6 +98,7 @@ func (d *Descent) Histograms(nodes int, asked, columns []int32) []Sum {
 func (s *Sum) add(more Sum) {
 	s.G += more.G
 	s.H += more.H
+	s.Rows += more.Rows
 }
 
 func (d *Descent) parts() int { return max(1, min(d.table.Threads, len(d.Places)/leastRowsPerThread)) }

@@ -4,16 +4,19 @@ import itertools
 import shutil
 import threading
 import time
+from pathlib import Path
 
 import numpy as np
 import pandas as pd
 import pytest
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
 import sealedsum
 from played_cluster import Crash, PlayedCluster, at_each, train_together
-from sealedsum import BadRequest, BadUpdate, Forbidden, MissingBanks, MixedQuestions, Terms
+from sealedsum import BadRequest, BadUpdate, Forbidden, Incompatible, MissingBanks, MixedQuestions, Terms
 from sealedsum._waiting import Deadline
 from sealedsum.trees import train
+from sealedsum.trees._rounds import SIGN_CELLS
 from support import eventually
 
 PARAMS = {
@@ -103,13 +106,14 @@ def test_a_bank_whose_checkpoints_are_gone_gets_the_same_model(tmp_path, expecte
     assert at_each(cluster.banks, usual) == [expected[0]] * 3
 
 
-def test_a_bank_that_has_lost_its_folder_cannot_come_back_with_other_rows(tmp_path):
+def test_a_bank_that_has_lost_its_folder_cannot_come_back_with_other_rows(tmp_path, expected):
     cluster, seeds = PlayedCluster(tmp_path, 3), [0, 1, 2]
     crash_at(
         cluster.banks[1], 30, then=lambda: (shutil.rmtree(state_of(cluster.banks[1])), seeds.insert(1, 7))
     )
     for error in at_each(cluster.banks, lambda bank, i: usual(bank, seeds[i])):
         assert isinstance(error, BadUpdate) and "now has other rows" in str(error)
+    assert at_each(cluster.banks, usual) == [expected[0]] * 3
 
 
 def test_a_finished_job_gives_its_model_again_but_not_for_another_call(tmp_path, expected):
@@ -230,6 +234,116 @@ def test_the_same_rows_are_in_no_job_with_other_members_unless_all_allow_it(tmp_
     assert all(isinstance(error, Terms) for error in errors)
     assert "the rows of bank-0003" in str(errors[0]) and "by bank-0004" in str(errors[2])
     assert all(isinstance(model, bytes) for model in without_one([True] * 3))
+
+
+@pytest.mark.parametrize(("seed", "held_out"), [(200, 100), (100, 300), (200, 0)])
+def test_validation_rows_are_in_no_job_with_other_members_either(tmp_path, seed, held_out):
+    banks = PlayedCluster(tmp_path, 4, quorum=3).banks
+    names = [bank.name for bank in banks]
+    at_each(banks, lambda bank, i: usual(bank, i, num_boost_round=1, members=names))
+
+    def next_month(bank, i):
+        sets = [rows(one + i, 500 if one <= 100 else 400 + one) for one in (seed, held_out)]
+        return train(bank, PARAMS, *sets[0], "next", 1, valid=sets[1], members=names[:3], **QUIET)
+
+    assert all(isinstance(error, Terms) for error in at_each(banks[:3], next_month))
+
+
+def test_of_two_jobs_side_by_side_with_other_members_the_later_is_refused(tmp_path):
+    first, second = (PlayedCluster(tmp_path, 4, quorum=3, deadline=0.05) for _ in range(2))
+    for bank in second.banks:
+        bank.checkpoint = bank.checkpoint.with_stem("second")
+    names, finished = [bank.name for bank in first.banks], []
+
+    def program(bank, i):
+        if i >= 4:  # The others are waiting for the fourth bank.
+            eventually(lambda: first.open > 1)
+            return finished.append(usual(bank, i - 4, num_boost_round=1, members=names[:3]))
+        if i == 3:
+            eventually(lambda: len(finished) == 3)
+        return usual(bank, i, job="all four", num_boost_round=1, members=names)
+
+    assert all(isinstance(error, Terms) for error in at_each(first.banks + second.banks[:3], program)[:4])
+
+
+@pytest.mark.parametrize("late", [False, True])
+def test_jobs_that_share_a_bank_take_turns(tmp_path, expected, monkeypatch, late):
+    monkeypatch.setattr("sealedsum.trees._rollcall.QUIET_S", 0.2)
+    cluster = PlayedCluster(tmp_path, 5, quorum=3, deadline=0.3)
+    names = [bank.name for bank in cluster.banks]
+    jobs = {"wires": names[2:], "cards": names[:3]}
+
+    def program(bank, i):
+        eventually(lambda: not late or i < 3 or cluster.open > 4)
+        options = {"other_members": True, "num_boost_round": 2}
+        return [usual(bank, i, job=job, members=of, **options) for job, of in jobs.items() if bank.name in of]
+
+    one, two, (wires, cards), four, five = at_each(cluster.banks, program)
+    assert one == two == [cards] and four == five == [wires]
+
+
+def test_banks_that_call_two_jobs_in_opposite_orders_are_told(tmp_path):
+    banks = PlayedCluster(tmp_path, 4, quorum=3, deadline=0.3).banks
+    names = [bank.name for bank in banks]
+    jobs = [{"job": "cards", "members": names[:3]}, {"job": "wires", "members": names[1:]}]
+    errors = at_each(banks, lambda bank, i: usual(bank, i, wait=5 if i == 3 else 300, **jobs[i // 2]))
+    assert all(isinstance(error, MixedQuestions) and "job at bank-0003" in str(error) for error in errors[:3])
+
+
+def test_a_late_bank_is_refused_without_a_call_to_the_members_even_after_their_job(tmp_path, expected):
+    cluster, errors = PlayedCluster(tmp_path, 4, quorum=3), []
+    *members, late = cluster.banks
+    late.before = lambda call, round: call == "fetch" or pytest.fail("it has interrupted the job")
+
+    def call_late(progress=None):
+        errors.extend(at_each([late], usual))
+
+    names = [bank.name for bank in members]
+    models = at_each(members, lambda bank, i: usual(bank, i, members=names, progress=i == 0 and call_late))
+    call_late()
+    assert models == [expected[0]] * 3 and [type(error) for error in errors] == [Forbidden] * 13
+
+
+def test_a_stranger_that_keeps_interrupting_undoes_no_step(tmp_path, expected):
+    cluster, intrusions = PlayedCluster(tmp_path, 4, quorum=3), []
+    *members, stranger = cluster.banks
+
+    def intrude(manifest, sent):
+        if manifest.round >= 14 and manifest.round % 8 == 0 and len(intrusions) < 30:
+            intrusions.append(manifest.round)
+            cluster.entries[stranger.name] = "hello", np.zeros(cluster.cells, np.int64)
+            cluster.notes[stranger.name] = None
+
+    cluster.watch, names = intrude, [bank.name for bank in members]
+    assert at_each(members, lambda bank, i: usual(bank, i, members=names)) == [expected[0]] * 3
+    assert 3 <= len(intrusions) <= 8
+
+
+def test_an_outsider_sees_nothing_that_depends_on_the_settings(tmp_path, monkeypatch):
+    """With the same keys at the roll call, two jobs must look alike, but for cells that are random."""
+    monkeypatch.setattr(X25519PrivateKey, "generate", lambda: X25519PrivateKey.from_private_bytes(bytes(32)))
+
+    def rounds(name, **options):
+        cluster, seen = PlayedCluster(tmp_path / name, 3), []
+        cluster.watch = lambda manifest, sent: seen.append(sum(sent.values()))
+        at_each(cluster.banks, lambda bank, i: usual(bank, i, num_boost_round=2, **options))
+        return seen
+
+    first, again, other = rounds("first"), rounds("again"), rounds("other", noise=2)
+    assert all(np.array_equal(one, two) for one, two in zip(first[:2], other[:2], strict=True))
+    for one, two in zip(first[3:-1], again[3:-1], strict=True):
+        assert (one != two)[:-SIGN_CELLS].all()
+
+
+def test_a_job_that_0_1_0_finished_gives_its_model_and_another_is_refused_by_name(tmp_path):
+    bank, stored = PlayedCluster(tmp_path, 1).banks[0], Path(__file__).with_name("trees-of-52238234")
+    shutil.copytree(stored, bank.checkpoint.parent)
+    x, params = np.arange(1200.0).reshape(400, 3) ** 2 % 101, {"objective": "binary:logistic", "max_depth": 2}
+    options = {"feature_names": list("abc"), "valid": (x, x[:, 0] > 60), "early_stopping_rounds": 2}
+    model = train(bank, params, x, x[:, 0] > 60, "finished", 4, **options)
+    np.testing.assert_allclose(model.inplace_predict(x), np.load(stored / "predictions.npy"), atol=1e-6)
+    with pytest.raises(Incompatible, match='job "unfinished" was left unfinished'):
+        train(bank, params, x, x[:, 0] > 60, "unfinished", 4, **options)
 
 
 def test_members_that_cannot_make_a_sum_are_refused(tmp_path):

@@ -15,6 +15,7 @@ from sealedsum.trees import _objectives, _settings
 BINARY = {"objective": "binary:logistic"}
 EXACT = {"noise": 0, "pipeline": False}
 ROWS = 6000
+XGBOOST = tuple(map(int, xgboost.__version__.split(".")[:2]))
 
 
 @pytest.fixture
@@ -61,8 +62,7 @@ def pooled(params, x, y, rounds, weight=None, **more):
 
 def usual_derivatives(params, y, weight):
     """XGBoost 3.5 takes other steps for some objectives. It is given ours, which the older releases check."""
-    is_older = tuple(map(int, xgboost.__version__.split(".")[:2])) <= (3, 2)
-    if is_older or params["objective"] in ("binary:logistic", "reg:logistic", "reg:squarederror"):
+    if XGBOOST <= (3, 2) or params["objective"] in ("binary:logistic", "reg:logistic", "reg:squarederror"):
         return None
     options = {"num_boost_round": 1, "early_stopping_rounds": None, "class_weight": None} | EXACT
     objective = _objectives.of(_settings.read(params, [], **options))
@@ -100,6 +100,25 @@ def test_without_noise_or_pipeline_they_are_xgboosts_trees(banks, params):
     theirs = pooled(params, x, y, 4, weight, obj=usual_derivatives(params, y, weight))
     np.testing.assert_allclose(margins(ours, x), margins(theirs, x), atol=1e-4)
     np.testing.assert_allclose(ours.predict(matrix(x)), theirs.predict(matrix(x)), atol=1e-3)
+
+
+@pytest.mark.skipif(XGBOOST > (3, 2) or XGBOOST < (3, 1), reason="other releases have other rules for these")
+@pytest.mark.parametrize(
+    "params",
+    [
+        BINARY | {"alpha": 20, "max_delta_step": 1},
+        BINARY | {"alpha": 20, "monotone_constraints": {"a": 1}},
+        BINARY | {"scale_pos_weight": 7},
+        *({"objective": name} for name in _objectives.BY_NAME if not name.startswith("multi")),
+        {"objective": "multi:softprob", "num_class": 3},
+    ],
+    ids=str,
+)
+def test_they_also_have_xgboosts_first_margin_and_its_gain_with_alpha(banks, params):
+    x, signal = table()
+    y, params = labels(params["objective"], signal), params | {"max_depth": 3, "min_child_weight": 1}
+    ours = train_together(banks, params, x, y, num_boost_round=3, **EXACT)
+    np.testing.assert_allclose(ours.predict(matrix(x)), pooled(params, x, y, 3).predict(matrix(x)), atol=1e-3)
 
 
 @pytest.mark.parametrize(
@@ -277,7 +296,7 @@ def test_a_total_that_outgrows_its_unit_is_summed_again(tmp_path, monkeypatch):
         PlayedCluster(tmp_path / "a", 3).banks, {}, x, signal, num_boost_round=3, noise=0
     )
     monkeypatch.setattr("sealedsum.trees._boosting.HEADROOM", 1)
-    monkeypatch.setattr("sealedsum.trees._start.sizes_of", lambda _: np.full((2, 2), 1e-3))
+    monkeypatch.setattr("sealedsum.trees._scales.totals_of", lambda _: [1e-3, 1e-3])
     model = train_together(PlayedCluster(tmp_path / "b", 3).banks, {}, x, signal, num_boost_round=3, noise=0)
     np.testing.assert_allclose(margins(model, x), margins(expected, x), atol=1e-5)
 

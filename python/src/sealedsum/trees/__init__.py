@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 
 from sealedsum._bank import Bank
 from sealedsum.errors import BadRequest
-from sealedsum.trees import _metrics, _objectives, _rows, _settings
+from sealedsum.trees import _metrics, _objectives, _rows, _scales, _settings
 from sealedsum.trees._job import Job, Joining
 from sealedsum.trees._progress import Progress, Reporter
 from sealedsum.trees._rounds import TENSOR
@@ -23,7 +23,7 @@ if TYPE_CHECKING:
 
 __all__ = ["Progress", "layout", "train"]
 
-_LEAST_CELLS, _CELLS_OF_TOTALS = 8000, 2 * _metrics.STEPS + 200
+_LEAST_CELLS, _CELLS_OF_TOTALS = 8000, 2 * _metrics.STEPS + 4 * _scales.STEPS + 200
 
 
 def layout(
@@ -38,8 +38,8 @@ def layout(
     max_bin = _settings.number("max_bin", max_bin, *_settings.RANGES["max_bin"])
     max_depth = _settings.number("max_depth", max_depth, *_settings.RANGES["max_depth"])
     num_class = max(_settings.number("num_class", num_class, *_settings.RANGES["num_class"]), 1)
-    pairs = 2 ** (max_depth - 1) * (features * (max_bin + 1) + 1) + 2**max_depth
-    return {TENSOR: np.zeros(max(2 * pairs * num_class + _CELLS_OF_TOTALS, _LEAST_CELLS), np.int64)}
+    slots = 2 ** (max_depth - 1) * (features * (max_bin + 1) + 1) + 2**max_depth
+    return {TENSOR: np.zeros(max(3 * slots * num_class + _CELLS_OF_TOTALS, _LEAST_CELLS), np.int64)}
 
 
 def train(
@@ -69,7 +69,8 @@ def train(
     """Trains on the rows of all the job's members, and returns the same model to each.
 
     Every member makes the same call, each with its own rows. After a restart, or any failure, make the same
-    call again: the job goes on, and gives the model that it would have given.
+    call again: the job goes on, and gives the model that it would have given. If no tree could split, or the
+    trees have raised the training loss, every member gets `BadUpdate`.
 
     Args:
         bank: the bank, opened for a model with the tensors of `layout`.
@@ -87,8 +88,8 @@ def train(
             keep the trees up to the best round.
         members: the names of the job's banks; by default those that come at its start.
         other_members: True allows rows that have been in a job with other members.
-        noise: the deviation of the noise in each total, as a share of one row's gradient. It keeps the
-            histograms from showing single customers' records. With 0, they do show some.
+        noise: the deviation of the noise in each total, as a share of the most that one row adds. It keeps
+            the histograms from showing single customers' records. With 0, they do show some.
         pipeline: False grows one tree after another, as XGBoost does, at `max_depth + 1` times the sums.
         progress: whether to show progress on standard error, or a function to call for each round instead.
         join_for: seconds to wait for the rest of the roster, if `members` is not given and a quorum has come.
@@ -125,7 +126,6 @@ def train(
     joining = _joining(bank, job, members, other_members, join_for, wait)
     report = Reporter(bank.name, job, progress)
     model = Job(bank, joining, objective, rows, held_out).run(report)
-    report(model)
     return _booster.build(model, rows.schema)
 
 

@@ -1,11 +1,13 @@
 """Turns the trees into an `xgboost.Booster`."""
 
 import json
+from itertools import pairwise
 from typing import Any
 
 import numpy as np
 import xgboost
 
+from sealedsum._waiting import log
 from sealedsum.errors import BadUpdate
 from sealedsum.trees import _metrics
 from sealedsum.trees._boosting import Model
@@ -36,21 +38,41 @@ def envelope(schema: Schema, objective: Objective, base_score: float = 0.5) -> d
 
 def build(model: Model, schema: Schema) -> xgboost.Booster:
     settings, outputs = model.settings, model.objective.outputs
-    rounds = model.best() + 1 if settings.early_stopping_rounds else settings.num_boost_round
+    rounds = model.kept()
     file = envelope(schema, model.objective, model.start.base_score)
     forest = file["learner"]["gradient_booster"]["model"]
+    if _has_equal_labels(forest):
+        log.warning(
+            "XGBoost %s confuses some labels that are not ASCII, so the model goes by the categories' codes: "
+            "predict from columns with the very dtypes that it was trained on",
+            xgboost.__version__,
+        )
+        forest["cats"] = {name: [] for name in forest["cats"]}
     forest["trees"] = [_to_json(tree, model) for tree in model.trees[: rounds * outputs]]
     forest["tree_info"] = list(range(outputs)) * rounds
     forest["iteration_indptr"] = list(range(0, rounds * outputs + 1, outputs))
     forest["gbtree_model_param"]["num_trees"] = str(rounds * outputs)
     text = json.dumps(file, ensure_ascii=False)  # XGBoost's parser does not decode escapes such as \u00f6.
     booster = xgboost.Booster({"nthread": settings.nthread}, model_file=bytearray(text.encode()))
+    labels = {schema.names[i]: dtype.categories.tolist() for i, dtype in schema.categories.items()}
+    if not repr(list(labels.values())).isascii():
+        booster.set_attr(categories=json.dumps(labels, default=str))
     if settings.early_stopping_rounds:
         booster.set_attr(
             best_iteration=str(rounds - 1),
             best_score=str(model.scores[rounds - 1][_metrics.names(model.objective)[-1]]),
         )
     return booster
+
+
+def _has_equal_labels(forest: dict[str, Any]) -> bool:
+    """Some releases of XGBoost cut the labels' UTF-8 as if each character were a byte, also in `predict`."""
+    for column in forest.get("cats", {}).get("enc", ()):
+        ends = column.get("offsets", ()) if "values" in column else ()  # Mended releases have another key.
+        labels = [tuple(column["values"][start:end]) for start, end in pairwise(ends)]
+        if len(set(labels)) < len(labels):
+            return True
+    return False
 
 
 def _to_json(tree: Tree, model: Model) -> dict[str, Any]:
@@ -66,7 +88,7 @@ def _to_json(tree: Tree, model: Model) -> dict[str, Any]:
         if is_category[column]:
             conditions[i], categories[i] = 0, to_right.tolist()
         else:
-            conditions[i] = cuts[column][to_right[0] - 1] if len(to_right) else LARGEST
+            conditions[i] = [-LARGEST, *cuts[column], LARGEST][to_right[0] if len(to_right) else -1]
     sizes = [len(chosen) for chosen in categories.values()]
     counts = {"num_nodes": len(nodes), "num_feature": len(cuts), "num_deleted": 0, "size_leaf_vector": 1}
     return {

@@ -14,61 +14,71 @@ from functools import partial
 
 import numpy as np
 
-from sealedsum.trees import _metrics, _tree
+from sealedsum.trees import _metrics, _scales, _tree
 from sealedsum.trees._folder import Arrays
 from sealedsum.trees._kernel import TRAINING, VALIDATION, Floats, Kernel, Places
 from sealedsum.trees._masks import Sums
 from sealedsum.trees._objectives import Objective
+from sealedsum.trees._rounds import Cells, Interrupted
 from sealedsum.trees._rows import Rows
-from sealedsum.trees._start import Start, gradients_of, sizes_of
+from sealedsum.trees._scales import Scale
+from sealedsum.trees._start import Start, gradients_of
 from sealedsum.trees._tree import Tree
 
 HEADROOM = 4
 """If the gradients grow by more than this in a step, its sum is sent again in a coarser unit."""
 SPARE = -1
-"""The descent of the validation rows."""
+"""The descent of rows through a finished tree."""
 
 
 @dataclass(frozen=True)
 class _Part:
-    """Pairs of g and h that go into a sum, and who takes their totals."""
+    """Cells of g, h and a count of rows that go into a sum, and who takes their totals."""
 
     own: Floats
-    noise: Floats
+    scale: Floats
     take: Callable[[Floats], None]
 
 
 class Model:
     """What all members have in common, and a checkpoint holds."""
 
-    def __init__(self, start: Start, objective: Objective) -> None:
-        self.start, self.objective, self.settings = start, objective, objective.settings
+    def __init__(self, start: Start, sizes: Cells) -> None:
+        self.start, self.objective, self.settings = start, start.plan.objective, start.plan.settings
         self.step = 0
         self.trees: list[Tree] = []
-        self.scales: list[list[float]] = []
-        """For each round, the g and the h of a row that stands out. The noise is a share of these."""
-        self.sizes = start.sizes
-        """The totals of the newest gradients' magnitudes, and of their squares."""
-        self.reach = start.sizes[0]
+        self.scales: list[Scale] = []
+        """Those of each round."""
+        self.sizes = sizes
+        """The counts of the newest gradients by their size."""
+        self.reach = np.zeros(3)
         """No total of the last step could have been larger."""
         self.scores: list[dict[str, float]] = []
         """Those after each round."""
+        self.seen = hashlib.sha256(
+            b"".join(a.tobytes() for a in (sizes, *start.arrays().values()))
+        ).hexdigest()
+        """A digest of the start, and of every total since."""
+        self.rise: float | None = None
+        """By how much the finished trees have raised the training loss."""
         self.stride = 1 if self.settings.pipeline else self.settings.max_depth + 1
 
     def arrays(self) -> Arrays:
-        facts = [self.step, self.scales, self.sizes.tolist(), self.reach.tolist(), self.scores]
-        text = np.frombuffer(json.dumps(facts).encode(), np.uint8)
-        return self.start.arrays() | _tree.pack(self.trees) | {"facts": text}
+        facts = {name: getattr(self, name) for name in ("step", "scores", "seen", "rise")}
+        own = {
+            "facts": np.frombuffer(json.dumps(facts).encode(), np.uint8),
+            "scales": np.array([scale.array() for scale in self.scales]),
+            "gradients": self.sizes,
+            "reach": self.reach,
+        }
+        return self.start.arrays() | _tree.pack(self.trees) | own
 
     @classmethod
     def of(cls, arrays: Arrays, objective: Objective) -> "Model":
-        model = cls(Start.of(arrays, objective), objective)
-        model.step, model.scales, sizes, reach, model.scores = json.loads(arrays["facts"].tobytes())
-        model.sizes, model.reach, model.trees = (
-            np.array(sizes),
-            np.array(reach),
-            _tree.unpack(model.start.plan, arrays),
-        )
+        model = cls(Start.of(arrays, objective), arrays["gradients"])
+        vars(model).update(json.loads(arrays["facts"].tobytes()))
+        model.scales, model.reach = list(map(Scale.from_array, arrays["scales"])), arrays["reach"]
+        model.trees = _tree.unpack(model.start.plan, arrays)
         return model
 
     def finished(self, step: int) -> int:
@@ -80,11 +90,12 @@ class Model:
         return self.trees[round * self.objective.outputs :][: self.objective.outputs]
 
     def add_round(self) -> int:
-        """Weighted by itself, the gradients' mean size is that of the rows that matter, however few."""
         self.trees += [Tree.root(self.start.plan, len(self.trees) + i) for i in range(self.objective.outputs)]
-        g, h = (self.sizes[1] / np.maximum(self.sizes[0], 1e-300)).tolist()
-        self.scales.append([2 * g, max(2 * h, self.start.row_weight)])
+        self.scales.append(Scale.of(self.sizes))
         return len(self.scales) - 1
+
+    def drop_rounds(self, first: int) -> None:
+        del self.trees[first * self.objective.outputs :], self.scales[first:]
 
     def digest(self) -> str:
         """Names the step and the newest trees, so that banks whose trees differed would get no sum."""
@@ -93,6 +104,10 @@ class Model:
             digest.update(tree.paths(self.settings.max_depth).tobytes() + tree.turns.tobytes())
         return digest.hexdigest()
 
+    def kept(self) -> int:
+        """Returns how many rounds the finished model has."""
+        return self.best() + 1 if self.settings.early_stopping_rounds else self.settings.num_boost_round
+
     def best(self) -> int:
         """Returns the round with the best score by the last metric."""
         name = _metrics.names(self.objective)[-1]
@@ -100,6 +115,9 @@ class Model:
         return int((-scores if name in _metrics.AREAS else scores).argmin())
 
     def is_done(self) -> bool:
+        return self.rise is not None
+
+    def has_all_trees(self) -> bool:
         patience, rounds = self.settings.early_stopping_rounds, self.settings.num_boost_round
         if patience and self.scores and len(self.scores) - 1 - self.best() >= patience:
             return True
@@ -109,8 +127,9 @@ class Model:
 class Trainer:
     """One bank's rows, on their way through a model's trees.
 
-    Whatever it draws at random follows from the secret. So a step that is repeated after a restart sends the
-    same numbers, which gives the same model, and lets nobody average the noise away.
+    Its noise follows from the secret and from all totals so far, which also decide what it is added to.
+    So a step that is repeated sends the same numbers, and gives the same model. No member can have the same
+    noise added to other numbers, or at another scale.
     """
 
     def __init__(self, model: Model, rows: Rows, valid: Rows | None, kernel: Kernel, secret: bytes) -> None:
@@ -122,23 +141,62 @@ class Trainer:
         )
         self._added = 0
         """How many rounds are in the margins."""
+        self._span = np.repeat(model.start.margins[0], 2)
+        """The least and the greatest first margin that those can give."""
+        hiders = model.start.census.hiders
+        self._share = model.settings.noise * max(hiders - 1, 1) ** -0.5
+        """This bank's noise. The whole noise is left even after one member has subtracted its own."""
+        self._loudness = self._share * hiders**0.5
         for round in range(model.finished(model.step), len(model.scales)):
             self._begin(round)
 
     def step(self, sums: Sums) -> None:
-        model, sizes, scored = self.model, np.zeros((2, 2)), None
-        if (
-            model.step == len(model.scales) * model.stride
-            and len(model.scales) < model.settings.num_boost_round
-        ):
-            sizes = sizes_of(self._begin(model.add_round()))
+        """If it is interrupted, the model is as it was before."""
+        model, begun, sizes, scored = self.model, len(self.model.scales), np.zeros(0, np.int64), None
+        if model.has_all_trees():
+            model.rise = float(sums.add_reals(np.array([self._rise()]), model.digest())[0])
+            model.step += 1
+            return
+        if model.step == begun * model.stride and begun < model.settings.num_boost_round:
+            sizes = _scales.sizes_of(self._begin(model.add_round()))
         self._add_finished(model.step)
         parts = [part for round in range(self._added, len(model.scales)) for part in self._parts(round)]
-        if self._valid and len(model.scores) < self._added:
-            scored = _metrics.totals(model.objective, self._valid_margins, self._valid.y, self._valid.weight)
-        if parts or scored is not None:
-            self._sum(sums, parts, sizes, scored)
+        if (valid := self._valid) and len(model.scores) < self._added:
+            scored = _metrics.totals(model.objective, self._valid_margins, valid.y, valid.weight, self._span)
+        try:
+            if parts or scored is not None:
+                self._sum(sums, parts, sizes, scored)
+        except Interrupted:
+            model.drop_rounds(begun)
+            raise
         model.step += 1
+
+    def _rise(self) -> float:
+        """Rows are limited as in the first leaves, so that no single row decides."""
+        model, rows = self.model, self._rows
+        self._add_finished(model.step)
+        margins, first = self._margins.copy(), np.repeat(model.start.margins[:, None], len(rows.y), 1)
+        for round in range(model.kept(), self._added):
+            for margin, tree in zip(margins, model.trees_of(round), strict=True):
+                margin -= model.settings.eta * tree.nodes["value"].take(self._leaves_of(tree, TRAINING))
+        weight = rows.weight
+        if model.settings.noise:
+            gradients = np.concatenate([gradients_of(model.objective, one, rows) for one in (first, margins)])
+            weight = weight * _scales.share_within(model.scales[0].of_leaves, gradients).min(0)
+        with np.errstate(over="ignore", invalid="ignore"):
+            before, after = (
+                _metrics.losses_of(model.objective.loss, model.objective, one, rows.y)
+                for one in (first, margins)
+            )
+            return float(np.nan_to_num(((after - before) * weight).sum(), nan=np.inf).clip(-1e40, 1e40))
+
+    def _leaves_of(self, tree: Tree, table: int) -> Places:
+        self._kernel.begin(SPARE, table)
+        return self._kernel.descend(SPARE, tree.paths(self.model.settings.max_depth), tree.turns)
+
+    def _within(self, scale: Floats, gradients: Floats) -> Floats:
+        """No row may rise above the noise."""
+        return gradients * _scales.share_within(scale, gradients) if self.model.settings.noise else gradients
 
     def _begin(self, round: int) -> Floats:
         """Puts the rows at the roots of a round's trees, and returns their gradients."""
@@ -149,12 +207,10 @@ class Trainer:
             for margin, tree in zip(margins, model.trees_of(earlier), strict=True):
                 margin += (model.settings.eta * tree.nodes["draft"]).take(self._descend(tree, step))
         gradients, share = gradients_of(model.objective, margins, self._rows), model.settings.subsample
-        g, h = model.scales[round]
-        for tree, own in zip(model.trees_of(round), gradients, strict=True):
-            if model.settings.noise and g:  # No row may rise far above the noise.
-                own = own / np.maximum(np.maximum(np.abs(own[0]) / g, own[1] / h), 1)
+        for tree, whole in zip(model.trees_of(round), gradients, strict=True):
+            own = self._within(model.scales[round].of_splits, whole)
             if share < 1:
-                own = own * (self._random("rows", tree.number).random(own.shape[1]) < share)
+                own = own * (self._random(f"rows {tree.number}").random(own.shape[1]) < share)
             self._plant(tree, own)
         return gradients
 
@@ -184,73 +240,76 @@ class Trainer:
                 values = model.settings.eta * tree.nodes["value"]
                 self._margins[output] += values.take(self._descend(tree, step))
                 del self._places[tree.number]
+                self._span += values[tree.leaves()].min(), values[tree.leaves()].max()
                 if self._valid:
-                    self._kernel.begin(SPARE, VALIDATION)
-                    places = self._kernel.descend(SPARE, tree.paths(model.settings.max_depth), tree.turns)
-                    self._valid_margins[output] += values.take(places)
+                    self._valid_margins[output] += values.take(self._leaves_of(tree, VALIDATION))
             self._added += 1
 
     def _parts(self, round: int) -> Iterator[_Part]:
-        model, noise = self.model, self.model.settings.noise * np.array(self.model.scales[round])
+        model = self.model
         depth, trees = model.step - round * model.stride, model.trees_of(round)
         if depth == model.settings.max_depth:
-            for tree, pair in zip(
-                trees, gradients_of(model.objective, self._margins, self._rows), strict=True
-            ):
-                places = self._descend(tree, model.step).astype(np.intp)
-                own: Floats = np.stack(
-                    [np.bincount(places, one, len(tree.nodes)) for one in pair], 1, dtype=float
+            scale, gradients = (
+                model.scales[round].of_leaves,
+                gradients_of(model.objective, self._margins, self._rows),
+            )
+            for tree, pair in zip(trees, gradients, strict=True):
+                places, own = self._descend(tree, model.step).astype(np.intp), np.zeros((len(tree.nodes), 3))
+                own[:, 0], own[:, 1] = (
+                    np.bincount(places, one, len(own)) for one in self._within(scale, pair)
                 )
-                yield _Part(own[tree.leaves()], noise, tree.refit)
+                yield _Part(own[tree.leaves()], scale, partial(tree.refit, self._loudness * scale))
             return
+        scale, slots = model.scales[round].of_splits, model.scales[round].slots
         for tree in trees:
             if len(asked := tree.asked(depth)):
                 self._descend(tree, model.step)
                 own = self._kernel.histograms(self._descent(tree), len(tree.nodes), asked, tree.columns())
-                yield _Part(own, noise, partial(tree.split, depth, noise, self._kernel))
+                groups = tree.groups(slots)
+                split = partial(tree.split, depth, self._loudness * scale, groups, self._kernel)
+                yield _Part(_tree.grouped(own, groups), scale, split)
 
-    def _sum(self, sums: Sums, parts: list[_Part], sizes: Floats, scored: Floats | None) -> None:
-        model = self.model
-        pairs = np.concatenate([np.zeros((0, 2)), *self._with_noise(parts, len(sums.members))])
+    def _sum(self, sums: Sums, parts: list[_Part], sizes: Cells, scored: Floats | None) -> None:
+        model, rows = self.model, self.model.start.census.rows * self.model.objective.outputs
+        own = np.concatenate([np.zeros((0, 3)), *self._with_noise(parts)])
         losses, counts = np.split(
             np.zeros(0) if scored is None else scored, [1 + len(_metrics.names(model.objective))]
         )
-        reach = [np.abs(one).max(initial=0) for one in pairs.T]
-        reals = sums.to_digits(np.concatenate([reach, sizes.ravel(), losses]))
-        count_unit, most = sums.unit_for(model.start.valid_weight), np.maximum(model.reach, model.sizes[0])
+        reach = [np.abs(one).max(initial=0) for one in own.T]
+        count_unit = sums.unit_for(model.start.valid_weight)
+        exact = [
+            sums.to_digits(np.concatenate([reach, losses])),
+            sums.to_counts(sizes, rows),
+            np.rint(counts / count_unit).astype(np.int64),
+        ]
+        most = np.maximum(model.reach, [*_scales.totals_of(model.sizes), model.start.census.rows])
         while True:
             units = np.array([sums.unit_for(HEADROOM * one) for one in most])
-            cells = np.rint(
-                np.concatenate([counts / count_unit, (pairs / units).clip(-(2.0**62), 2.0**62).ravel()])
-            )
-            totals = sums.add(np.concatenate([reals, cells.astype(np.int64)]), model.digest())
-            digits, count_totals, pair_totals = np.split(totals, np.cumsum([len(reals), len(counts)]))
-            model.reach, all_sizes, losses = np.split(sums.from_digits(digits), [2, 6])
-            if (
-                model.reach / units + len(sums.members) < sums.limit
-            ).all():  # So no total has wrapped around.
+            cells = np.rint((own / units).clip(-(2.0**62), 2.0**62)).astype(np.int64)
+            totals = sums.add(np.concatenate([*exact, cells.ravel()]), model.digest())
+            digits, sizes, count_totals, cells = np.split(totals, np.cumsum([len(one) for one in exact]))
+            all_reach, losses = np.split(sums.from_digits(digits), [3])
+            if (all_reach / units + len(sums.members) < sums.limit).all():  # So no total has wrapped around.
                 break
-            most = np.maximum(most, model.reach)
-        if all_sizes.any():
-            model.sizes = all_sizes.reshape(2, 2)
+            most = np.maximum(most, all_reach)
+        model.reach, model.sizes = all_reach, sums.from_counts(sizes, rows) if len(sizes) else model.sizes
+        seen = hashlib.sha256(model.seen.encode() + model.sizes.tobytes() + units.tobytes())
+        seen.update(cells.data)
+        model.seen = seen.hexdigest()
         if scored is not None:
             model.scores.append(
                 _metrics.scores(model.objective, np.concatenate([losses, count_totals * count_unit]))
             )
         ends = np.cumsum([len(part.own) for part in parts], dtype=np.intp)
-        for part, own in zip(parts, np.split(pair_totals.reshape(-1, 2) * units, ends), strict=False):
-            part.take(own)
+        for part, total in zip(parts, np.split(cells.reshape(-1, 3) * units, ends), strict=False):
+            part.take(total)
 
-    def _with_noise(self, parts: list[_Part], members: int) -> Iterator[Floats]:
-        """The whole noise is left even after one member has subtracted its own."""
-        random, share = self._random("noise", self.model.step), max(members - 1, 1) ** -0.5
+    def _with_noise(self, parts: list[_Part]) -> Iterator[Floats]:
+        random = self._random(f"noise {self.model.step} {self.model.seen}")
         for part in parts:
-            yield (
-                part.own + random.standard_normal(part.own.shape) * (part.noise * share)
-                if part.noise.any()
-                else part.own
-            )
+            noise = part.scale * self._share
+            yield part.own + random.standard_normal(part.own.shape) * noise if noise.any() else part.own
 
-    def _random(self, purpose: str, number: int) -> np.random.Generator:
-        seed = hashlib.sha256(self._secret + f"{purpose} {number}".encode()).digest()
+    def _random(self, purpose: str) -> np.random.Generator:
+        seed = hashlib.sha256(self._secret + purpose.encode()).digest()
         return np.random.Generator(np.random.PCG64DXSM(int.from_bytes(seed, "big")))

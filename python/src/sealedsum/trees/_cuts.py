@@ -6,6 +6,7 @@ fraud was 40% lower. See journal/boosted-trees.md.
 """
 
 from collections.abc import Callable, Sequence
+from dataclasses import dataclass
 
 import numpy as np
 from numpy.typing import NDArray
@@ -21,10 +22,28 @@ LEAST_ROWS = 10
 """No bin has fewer values, and no range with fewer is divided."""
 
 
+@dataclass(frozen=True)
+class Spread:
+    """What the members have learnt about a column."""
+
+    edges: Counts
+    below: Counts
+    """How many of all banks' values lie below each edge."""
+    own: NDArray[np.uint32]
+    """This bank's values, as sorted keys."""
+
+    def own_below(self, edges: Counts) -> Counts:
+        return np.searchsorted(self.own, np.minimum(edges, 0xFFFFFFFF).astype(np.uint32))
+
+    def cuts(self, max_bin: int) -> Column:
+        """A value at a cut is in the bin above it."""
+        return _from_keys(_choose(self.edges, self.below, max_bin))
+
+
 def agree(
     columns: Sequence[Column], present: Counts, max_bin: int, add: Callable[[Counts], Counts]
-) -> list[Column]:
-    """Returns each column's cuts, given its number of values. A value at a cut is in the bin above it."""
+) -> list[Spread]:
+    """Takes this bank's columns, and how many values all banks have in each."""
     keys = [np.sort(_to_keys(column[~np.isnan(column)])) for column in columns]
     # Each column has the edges of its ranges, and how many of all banks' values lie below each edge.
     edges = [np.array([0, 1 << 32])] * len(keys)
@@ -42,7 +61,7 @@ def agree(
         for i, more in enumerate(tried):
             order = np.argsort(joined := np.concatenate([edges[i], more]))
             edges[i], below[i] = joined[order], np.concatenate([below[i], totals[i]])[order]
-    return [_from_keys(_choose(e, b, max_bin)) for e, b in zip(edges, below, strict=True)]
+    return list(map(Spread, edges, below, keys))
 
 
 def _stretched(below: Counts, total: int) -> Floats:

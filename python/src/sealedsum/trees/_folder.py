@@ -5,10 +5,11 @@ import hashlib
 import io
 import json
 import re
+import shutil
 import zipfile
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
-from dataclasses import asdict, dataclass
+from contextlib import AbstractContextManager, contextmanager, suppress
+from dataclasses import asdict, dataclass, field
 from pathlib import Path
 from typing import Any
 
@@ -20,7 +21,7 @@ from sealedsum._bank import Bank
 from sealedsum._waiting import log
 from sealedsum.errors import CheckpointError
 
-FORMAT = 1
+FORMAT = 2
 """Raise it with any change to what is kept, to what is sent, or to how trees are grown."""
 RECORD = "job.json"
 Arrays = dict[str, NDArray[Any]]
@@ -38,11 +39,13 @@ class Record:
     labels: str
     """A digest of just their labels, which stays the same while the columns are worked on."""
     all_rows: int = 0
-    """The sum of a digest of each member's rows, once that is known."""
+    """A check of all members' rows. Until the members have agreed on that, the record binds nobody."""
     farewell: int = 0
     """Once the model is saved, the first round in which the members tell each other so."""
     is_over: bool = False
     format: int = FORMAT
+    more_labels: list[str] = field(default_factory=list)
+    """Such digests of the validation rows' labels, and of all labels together."""
 
 
 class Folder:
@@ -53,20 +56,27 @@ class Folder:
         plain, digest = re.sub(r"[^\w-]", "_", job, flags=re.ASCII)[:60], hashlib.sha256(ascii(job).encode())
         self.path = bank.checkpoint.with_suffix(".trees") / f"{plain}-{digest.hexdigest()[:12]}"
 
-    @contextmanager
-    def alone(self) -> Iterator[None]:
+    def alone(self) -> AbstractContextManager[None]:
         """Waits until this bank has no other job under way in the model, since a round takes one question."""
+        warning = f'{self._bank.name} waits for its other job in model "{self._bank.model}" to end'
+        return self._locked(self.path.parent / "lock", warning)
+
+    def among_all_jobs(self) -> AbstractContextManager[None]:
+        """Keeps this bank's jobs in other models from looking at the records meanwhile."""
+        return self._locked(self.path.parent.parent / ".trees-lock")
+
+    @contextmanager
+    def _locked(self, path: Path, warning: str = "") -> Iterator[None]:
         with _checkpoint.writing_in(self.path.parent):
             for folder in (self.path.parent.parent, self.path.parent):
                 folder.mkdir(mode=0o700, parents=True, exist_ok=True)
-            lock = (self.path.parent / "lock").open("a")
+            lock = path.open("a")
         with lock:
             try:
                 fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
             except BlockingIOError:
-                log.warning(
-                    '%s waits for its other job in model "%s" to end', self._bank.name, self._bank.model
-                )
+                if warning:
+                    log.warning("%s", warning)
                 fcntl.flock(lock, fcntl.LOCK_EX)
             try:
                 yield
@@ -74,17 +84,24 @@ class Folder:
                 fcntl.flock(lock, fcntl.LOCK_UN)  # Closing is not enough if the program has forked meanwhile.
 
     def record(self) -> Record | None:
+        """Returns the record of a job that has begun."""
         try:
-            return _read_record(self.path / RECORD)
+            record = _read_record(self.path / RECORD)
         except FileNotFoundError:
             return None
+        return record if record.all_rows else None
 
     def write(self, record: Record) -> None:
         _checkpoint.replace(self.path / RECORD, json.dumps(asdict(record), indent=1).encode())
 
-    def all_records(self) -> list[Record]:
-        """Returns those of this bank's jobs, in any model."""
-        return [_read_record(path) for path in sorted(self.path.parent.parent.glob(f"*.trees/*/{RECORD}"))]
+    def forget(self) -> None:
+        with self.among_all_jobs():
+            shutil.rmtree(self.path, ignore_errors=True)
+
+    def other_records(self) -> list[Record]:
+        """Returns those of this bank's other jobs, in any model."""
+        paths = sorted(self.path.parent.parent.glob(f"*.trees/*/{RECORD}"))
+        return [_read_record(path) for path in paths if path.parent != self.path]
 
     def steps(self) -> list[int]:
         """Returns the steps that have a checkpoint, in order."""

@@ -9,14 +9,13 @@ import numpy as np
 
 from sealedsum._bank import Bank
 from sealedsum._waiting import log
-from sealedsum.errors import BadRequest, BadUpdate, Expired, MissingBanks, MixedQuestions, Terms
-from sealedsum.trees import _rollcall, _start
+from sealedsum.errors import BadRequest, BadUpdate, Expired, Incompatible, MissingBanks, MixedQuestions, Terms
+from sealedsum.trees import _first_format, _rollcall, _start, _verdict
 from sealedsum.trees._boosting import Model, Trainer
 from sealedsum.trees._folder import FORMAT, Folder, Record
-from sealedsum.trees._kernel import TRAINING, VALIDATION, Kernel
-from sealedsum.trees._masks import Sums
+from sealedsum.trees._kernel import TRAINING, VALIDATION, Floats, Kernel
 from sealedsum.trees._objectives import Objective
-from sealedsum.trees._rounds import Interrupted, Rounds, listed
+from sealedsum.trees._rounds import OVER, RUNNING, Interrupted, Rounds, listed
 from sealedsum.trees._rows import Rows
 
 CHECKPOINT_EVERY = 10
@@ -48,7 +47,8 @@ class Job:
         )
         self._rounds, self._folder = Rounds(bank, joining.job, joining.wait), Folder(bank, joining.job)
         self._digest = hashlib.sha256(rows.digest() + (valid.digest() if valid else b"")).hexdigest()
-        self._labels = hashlib.sha256(np.sort(rows.y).data).hexdigest()
+        held_out = valid.y if valid else rows.y[:0]
+        self._labels = [_labels_of(y) for y in (rows.y, held_out, np.concatenate([rows.y, held_out]))]
         shaping = {
             "columns": rows.schema.described(),
             "valid": valid is not None,
@@ -60,32 +60,37 @@ class Job:
 
     def run(self, report: Callable[[Model], None]) -> Model:
         with self._folder.alone(), closing(Kernel(self._objective.settings.nthread)) as kernel:
-            if model := self._recall():
-                return model
-            self._rounds.catch_up()
-            self._check_quorum(self._joining.members)
-            setbacks, furthest = 0, 0
-            while True:
-                agreement = _rollcall.meet(self._rounds, self._call())
-                self._check_quorum(agreement.sums.members)
-                try:
-                    return self._train(agreement, kernel, report)
-                except Interrupted as interrupted:
-                    setbacks, furthest = setbacks * (self._step <= furthest) + 1, max(furthest, self._step)
-                    log.info(
-                        '%s: job "%s" was interrupted, and goes back to a checkpoint',
-                        self._bank.name,
-                        self._joining.job,
-                    )
-                    if setbacks == MOST_SETBACKS:
-                        raise self._stuck(interrupted) from interrupted
+            record = self._folder.record()
+            model = (record and self._recall(record)) or self._go_on(kernel, report)
+        report(model)
+        if not record or record.format == FORMAT:
+            _verdict.check(model, self._joining.job)
+        return model
 
-    def _recall(self) -> Model | None:
+    def _go_on(self, kernel: Kernel, report: Callable[[Model], None]) -> Model:
+        self._check_quorum(self._joining.members)
+        setbacks, furthest = 0, 0
+        while True:
+            agreement, record = self._meet(is_first=not setbacks)
+            try:
+                return self._train(agreement, record, kernel, report)
+            except Interrupted as interrupted:
+                setbacks, furthest = setbacks * (self._step <= furthest) + 1, max(furthest, self._step)
+                log.info(
+                    '%s: job "%s" was interrupted, and its members meet again', self._bank.name, record.job
+                )
+                if setbacks == MOST_SETBACKS:
+                    raise self._stuck(interrupted) from interrupted
+            except _start.Misplaced:
+                # The members may call again with their columns put right, but their rows have been summed.
+                Folder(self._bank, f"{record.job}, refused for {record.members}").write(record)
+                self._folder.forget()
+                raise
+
+    def _recall(self, record: Record) -> Model | None:
         """Checks that the call is the one that began the job. Returns the model if no member needs more."""
-        record, job = self._folder.record(), self._joining.job
-        if record is None:
-            return None
-        if changed := [name for name in self._terms if self._terms[name] != record.terms.get(name)]:
+        job, terms = self._joining.job, record.terms | {"format": self._terms["format"]}
+        if changed := [name for name in self._terms if self._terms[name] != terms.get(name)]:
             raise BadRequest(
                 f'job "{job}" began with other {", ".join(changed)}: put that back, or name a new job'
             )
@@ -94,7 +99,16 @@ class Job:
                 f'job "{job}" began with other rows, labels or weights at {self._bank.name}, or in another '
                 "order: put those back, or have all banks name a new job"
             )
-        model = self._load(steps[-1]) if record.farewell and (steps := self._folder.steps()) else None
+        steps = self._folder.steps()
+        if record.format != FORMAT:
+            arrays = self._folder.load(steps[-1]) if steps and record.format == 1 else None
+            if arrays and (finished := _first_format.finished_model(arrays, self._objective)):
+                return finished
+            raise Incompatible(
+                f'job "{job}" was left unfinished by another release of sealedsum, which grows other trees: '
+                "have all banks name a new job"
+            )
+        model = self._load(steps[-1]) if record.farewell and steps else None
         if model is None or not model.is_done():
             return None
         try:
@@ -103,23 +117,55 @@ class Job:
             return None
         return model
 
-    def _call(self) -> _rollcall.Call:
+    def _meet(self, is_first: bool) -> tuple[_rollcall.Agreement, Record]:
+        """A bank is bound to its call only once all members agree, so that it can put a mistake right."""
         record, joining = self._folder.record(), self._joining
-        others = [] if record or joining.other_members else self._folder.all_records()
-        return _rollcall.Call(
+        call = _rollcall.Call(
             self._terms,
             self._rows.schema.described(),
             record.members if record else joining.members,
             record is not None,
             self._folder.steps() if record else [],
             record.all_rows if record else 0,
-            {
-                other.job: other.members
-                for other in others
-                if other.labels == self._labels and len(self._rows.y)
-            },
+            hashlib.sha256(f"shown {self._digest}".encode()).digest(),
+            (lambda members: "") if record else self._claim,
             joining.join_for,
         )
+        try:
+            agreement = _rollcall.meet(self._rounds, call, is_first)
+            members, all_rows = agreement.sums.members, int.from_bytes(agreement.all_rows[:8], "big") >> 1 | 1
+            self._check_quorum(members)
+            if record and record.members != members:
+                raise MixedQuestions(
+                    f'the banks remember different members for job "{joining.job}": have all name a new job'
+                )
+            if agreement.remembered - {all_rows}:  # A bank that has lost its folder cannot tell by itself.
+                raise BadUpdate(
+                    f'a member of job "{joining.job}" has lost its state folder, and now has other rows: '
+                    "have it put those back, or have all banks name a new job"
+                )
+        except BaseException:
+            if not record:
+                self._folder.forget()
+            raise
+        self._rounds.stage = RUNNING
+        return agreement, self._record(members, all_rows)
+
+    def _record(self, members: list[str], all_rows: int = 0) -> Record:
+        labels, *more = self._labels
+        return Record(
+            self._joining.job, members, self._terms, self._digest, labels, all_rows, more_labels=more
+        )
+
+    def _claim(self, members: list[str]) -> str:
+        """It looks and writes under one lock, so that of two jobs side by side, the second sees the first."""
+        with self._folder.among_all_jobs():
+            for other in [] if self._joining.other_members else self._folder.other_records():
+                has_these_rows = {other.labels, *other.more_labels} & set(self._labels) - {""}
+                if has_these_rows and (odd := sorted(set(other.members) ^ set(members))):
+                    return f'these rows have been in job "{other.job}", whose members differ by {listed(odd)}'
+            self._folder.write(self._record(members))
+        return ""
 
     def _check_quorum(self, members: list[str] | None) -> None:
         if members and len(members) < (quorum := self._rounds.status().quorum):
@@ -129,27 +175,17 @@ class Job:
             )
 
     def _train(
-        self, agreement: _rollcall.Agreement, kernel: Kernel, report: Callable[[Model], None]
+        self, agreement: _rollcall.Agreement, record: Record, kernel: Kernel, report: Callable[[Model], None]
     ) -> Model:
         sums, folder = agreement.sums, self._folder
-        record = folder.record() or Record(
-            self._joining.job, sums.members, self._terms, self._digest, self._labels
-        )
-        if record.members != sums.members:
-            raise MixedQuestions(
-                f'the banks remember different members for job "{record.job}": have them all name a new job'
-            )
-        record.farewell, record.is_over = 0, False
         folder.keep_only(
             [step for step in folder.steps() if agreement.step is not None and step <= agreement.step]
         )
         folder.write(record)
-        record.all_rows = self._compare_rows(sums, agreement.all_rows)
-        folder.write(record)
 
         rows = _start.weighted(self._rows, self._objective)
         if agreement.step is None:
-            model = Model(_start.agree(sums, self._objective, rows, self._valid), self._objective)
+            model = Model(*_start.agree(sums, self._objective, rows, self._valid))
             folder.save(0, model.arrays())
         elif loaded := self._load(agreement.step):
             model = loaded
@@ -159,13 +195,21 @@ class Job:
         for table, own in ((TRAINING, rows), (VALIDATION, self._valid)):
             if own:
                 kernel.load(table, slots, own.binned(model.start.cuts, slots))
-        secret = hashlib.sha256(f"secret {self._digest} {self._shaping} {record.all_rows}".encode()).digest()
-        trainer = Trainer(model, rows, self._valid, kernel, secret)
+        secret = hashlib.sha256(
+            f"secret {self._digest} {self._shaping}".encode() + agreement.all_rows
+        ).digest()
+        trainer, saved = Trainer(model, rows, self._valid, kernel, secret), sums.finished
         while not model.is_done():
-            trainer.step(sums)
+            try:
+                trainer.step(sums)
+            except Interrupted:
+                if sums.finished > saved:  # So all members have the checkpoint that stays beside this one.
+                    folder.save(model.step, model.arrays())
+                raise
             self._step = model.step
             if model.is_done() or model.step % (CHECKPOINT_EVERY * model.stride) == 0:
                 folder.save(model.step, model.arrays())
+                saved = sums.finished
             report(model)
         record.farewell = self._rounds.round
         folder.write(record)
@@ -176,19 +220,6 @@ class Job:
         arrays = self._folder.load(step)
         return None if arrays is None else Model.of(arrays, self._objective)
 
-    def _compare_rows(self, sums: Sums, remembered: set[int]) -> int:
-        """A bank that has lost its state folder cannot tell by itself that its rows have changed.
-
-        Every model's cells have room for 24 bits, so the total stays the same if the model gets a new shape.
-        """
-        all_rows = 2 * (sums.begin(int(_digest(self._digest)[:15], 16)) % (1 << 24)) + 1
-        if remembered - {all_rows}:
-            raise BadUpdate(
-                f'a member of job "{self._joining.job}" has lost its state folder, and now has other rows: '
-                "have it put those back, or have all banks name a new job"
-            )
-        return all_rows
-
     def _part(self, record: Record) -> None:
         """Stays until all members have saved the model, since one that has not needs the others again.
 
@@ -196,7 +227,7 @@ class Job:
         """
         if record.is_over:
             return
-        self._rounds.round = record.farewell
+        self._rounds.round, self._rounds.stage = record.farewell, OVER
         try:
             self._rounds.gather(f"saved {self._terms['job']}", np.zeros(1, np.int64), record.members)
         except Interrupted as interrupted:
@@ -216,6 +247,11 @@ class Job:
             f'job "{self._joining.job}" has been interrupted {MOST_SETBACKS} times at the same step, last by '
             f"{odd}: find out why its program keeps starting again, and then make the same call"
         )
+
+
+def _labels_of(y: Floats) -> str:
+    """Names a set of rows in a way that stays the same while its columns are worked on."""
+    return hashlib.sha256(np.sort(y).data).hexdigest() if len(y) else ""
 
 
 def _digest(value: object) -> str:

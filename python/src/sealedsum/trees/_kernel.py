@@ -18,7 +18,7 @@ Floats = NDArray[np.float64]
 Places = NDArray[np.int32]
 
 LOAD, BEGIN, DESCEND, HISTOGRAMS, SPLITS = range(5)
-SPLIT = np.dtype([("gain", "f8"), ("totals", "f8", (2, 2)), ("column", "i8")])
+SPLIT = np.dtype([("gain", "f8"), ("totals", "f8", (2, 3)), ("column", "i8")])
 GRADIENT_BITS = 30
 TRAINING, VALIDATION = range(2)
 """The two tables."""
@@ -59,15 +59,15 @@ class Kernel:
         return self._call((DESCEND, descent, 0), nodes, turns)[0].view(np.int32)
 
     def histograms(self, descent: int, nodes: int, asked: ArrayLike, columns: ArrayLike) -> Floats:
-        """Returns a pair of g and h for each cell."""
+        """Returns g, h and the number of rows for each cell."""
         lists = np.asarray(asked, np.int32), np.asarray(columns, np.int32)
         sums = self._call((HISTOGRAMS, descent, nodes), *lists)[0]
-        return np.asarray(sums.view(np.int64).reshape(-1, 2) * self._units[descent])
+        return np.asarray(sums.view(np.int64).reshape(-1, 3) * [*self._units[descent], 1])
 
     def splits(
-        self, rules: Floats, columns: NDArray[np.int32], ranges: Floats, totals: Floats, allowed: NDArray[Any]
+        self, rules: Floats, columns: NDArray[np.int32], leaves: Floats, totals: Floats, allowed: NDArray[Any]
     ) -> tuple[NDArray[Any], NDArray[np.uint8]]:
-        found, turns = self._call((SPLITS, 0, 0), rules, columns, ranges, totals, allowed)
+        found, turns = self._call((SPLITS, 0, 0), rules, columns, leaves, totals, allowed)
         return found.view(SPLIT), turns
 
     def _call(self, head: tuple[int, int, int], *arrays: NDArray[Any]) -> list[NDArray[np.uint8]]:

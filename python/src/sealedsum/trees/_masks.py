@@ -9,6 +9,7 @@ Every bank of the roster can fetch that total, so one more mask stays on it, whi
 """
 
 import hashlib
+import hmac
 import math
 import secrets
 from collections.abc import Mapping
@@ -33,7 +34,10 @@ class Sums:
 
     def __init__(self, rounds: Rounds, own: X25519PrivateKey, keys: Mapping[str, bytes]) -> None:
         self._rounds, self._count = rounds, 0
+        self.finished = 0
+        """How many sums every member has been in."""
         self.members = sorted(keys)
+        self.place = self.members.index(rounds.bank.name)
         self.limit = 1 << rounds.bound.bit_length() - 1
         """Totals must be below this in size."""
         self._session = hashlib.sha256(repr(sorted(keys.items())).encode()).digest()
@@ -51,8 +55,8 @@ class Sums:
         secret = self._own.exchange(X25519PublicKey.from_public_bytes(self._keys[bank]))
         return hashlib.sha256(secret + self._session + purpose).digest()
 
-    def begin(self, number: int) -> int:
-        """Makes the first sum, of one number. Beside it, the first member sends the others a common key."""
+    def begin(self) -> None:
+        """Makes the first sum, in which the first member sends the others a common key."""
         me, first = self._rounds.bank.name, self.members[0]
         letters, common = (
             np.zeros((len(self.members), KEY_CELLS), np.int64),
@@ -60,32 +64,59 @@ class Sums:
         )
         if me == first:
             letters[:] = [common ^ to_cells(self._key_with(bank, b"letter")) for bank in self.members]
-        totals = self.add(np.append(letters, number))
-        letter = totals[:-1].reshape(letters.shape)[self.members.index(me)] & (1 << 8 * CELL_BYTES) - 1
+        letter = self.tell(letters.ravel()).reshape(letters.shape)[self.place]
         self._common = from_cells(letter ^ to_cells(self._key_with(first, b"letter")))[:32]
         if me == first:
             self._pairs.append((True, self._common))
-        return int(totals[-1])
+
+    def tell(self, cells: Cells) -> Cells:
+        """Adds up cells of three bytes that say nothing about a row, and returns three bytes of each."""
+        return self._total(cells, "") & (1 << 8 * CELL_BYTES) - 1
 
     def add(self, cells: Cells, question: str = "") -> Cells:
-        """Returns the members' totals. A member's own numbers may be of any size."""
+        """Returns the members' totals, which must be below `limit`. A member's own numbers need not be."""
+        return self._total(cells, question)
+
+    def _total(self, cells: Cells, question: str) -> Cells:
         self._count += 1
-        zeros, stream = bytes(8 * len(cells)), bytearray(8 * len(cells) + 15)
 
-        def mask(key: bytes) -> Cells:
+        def mask(key: bytes, count: int = len(cells)) -> Cells:
             counter = modes.CTR((self._count << 64).to_bytes(16, "big"))
-            Cipher(algorithms.AES(key), counter).encryptor().update_into(zeros, stream)
-            return np.frombuffer(stream, "<i8", len(cells))
+            Cipher(algorithms.AES(key), counter).encryptor().update_into(zeros[: 8 * count], stream)
+            return np.frombuffer(stream, "<i8", count)
 
-        masked = cells.astype(np.int64)
+        # The rest of the last round is random, so that nobody sees the sum's length.
+        spare = -len(cells) % self._rounds.room
+        zeros, stream = memoryview(bytes(8 * (len(cells) + spare))), bytearray(8 * (len(cells) + spare) + 15)
+        filled = np.concatenate([cells, mask(secrets.token_bytes(32), spare)], dtype=np.int64)
+        masked = filled[: len(cells)]
         for adds, key in self._pairs:
             (np.add if adds else np.subtract)(masked, mask(key), out=masked)
-        name = f"{self._session.hex()} {self._count} {question}"
-        totals = self._rounds.gather(name, self._wrap(masked), self.members)
+        # The round's name is public, and the question names the trees.
+        asked = hmac.new(self._common, f"question {len(cells)} {question}".encode(), "sha256").hexdigest()
+        name = f"{self._session.hex()} {self._count} {asked}"
+        totals = self._rounds.gather(name, self._wrap(filled), self.members)[: len(cells)]
+        self.finished += 1
         return self._wrap(totals - mask(self._common) if self._common else totals)
 
     def _wrap(self, cells: Cells) -> Cells:
         return ((cells + self.limit) & (2 * self.limit - 1)) - self.limit
+
+    def to_counts(self, counts: Cells, most: int) -> Cells:
+        """Returns one cell for each count, or several if a total of up to `most` would wrap around."""
+        if most < self.limit:
+            return counts
+        places = self._digit_bits * np.arange(-(-most.bit_length() // self._digit_bits))
+        return np.asarray(counts >> places[:, None] & (1 << self._digit_bits) - 1).ravel()
+
+    def from_counts(self, totals: Cells, most: int) -> Cells:
+        if most < self.limit:
+            return totals
+        places = self._digit_bits * np.arange(-(-most.bit_length() // self._digit_bits))
+        return np.asarray((totals.reshape(len(places), len(totals) // len(places)) << places[:, None]).sum(0))
+
+    def add_counts(self, counts: Cells, most: int) -> Cells:
+        return self.from_counts(self.add(self.to_counts(counts, most)), most)
 
     def add_reals(self, values: Floats, question: str = "") -> Floats:
         return self.from_digits(self.add(self.to_digits(values), question))

@@ -9,8 +9,8 @@ from sealedsum.trees._objectives import Objective
 
 AREAS = ("auc", "aucpr")
 """For these, higher is better."""
-STEPS, WIDEST_MARGIN = 512, 12
-"""The areas count rows in so many steps of the margin."""
+STEPS, WIDEST_MARGIN = 512, 16
+"""The areas count rows in so many steps, from the least to the greatest margin that the trees can give."""
 
 
 def names(objective: Objective) -> tuple[str, ...]:
@@ -18,13 +18,14 @@ def names(objective: Objective) -> tuple[str, ...]:
     return objective.settings.eval_metric or objective.metrics[:1]
 
 
-def totals(objective: Objective, margins: Floats, y: Floats, weight: Floats) -> Floats:
+def totals(objective: Objective, margins: Floats, y: Floats, weight: Floats, span: Floats) -> Floats:
     """Returns the weight, each plain metric's loss, and then any counts for the areas."""
     wanted = names(objective)
-    sums = [weight.sum(), *((_losses(name, objective, margins, y) * weight).sum() for name in wanted)]
+    sums = [weight.sum(), *((losses_of(name, objective, margins, y) * weight).sum() for name in wanted)]
     if set(wanted).isdisjoint(AREAS):
         return np.array(sums)
-    step = ((WIDEST_MARGIN - margins[0]) * (STEPS / 2 / WIDEST_MARGIN)).clip(0, STEPS - 1).astype(np.intp)
+    low, high = span.clip(-WIDEST_MARGIN, WIDEST_MARGIN)
+    step = ((high - margins[0]) * (STEPS / (high - low or 1))).clip(0, STEPS - 1).astype(np.intp)
     return np.concatenate([sums, *(np.bincount(step, weight * share, STEPS) for share in (y, 1 - y))])
 
 
@@ -38,7 +39,7 @@ def scores(objective: Objective, summed: Floats) -> dict[str, float]:
     return found
 
 
-def _losses(name: str, objective: Objective, margins: Floats, y: Floats) -> Floats:
+def losses_of(name: str, objective: Objective, margins: Floats, y: Floats) -> Floats:
     if name in AREAS:
         return np.zeros_like(y)
     margin, settings = margins[0], objective.settings

@@ -9,6 +9,8 @@ from sealedsum.trees._kernel import Floats
 from sealedsum.trees._settings import Settings
 
 LEAST_CURVATURE, LEAST_MEAN = 1e-16, 1e-6
+MOST_STEP = 1
+"""Where the margin is a logarithm, such a step changes h by at most a factor of e, and so lowers the loss."""
 
 
 class Objective:
@@ -19,12 +21,22 @@ class Objective:
     labels = "within ±1e15"
     outputs = 1
     has_classes = False
+    is_logarithmic = False
 
     def __init__(self, settings: Settings) -> None:
         self.settings = settings
 
+    @property
+    def loss(self) -> str:
+        """The metric that training lowers."""
+        return self.metrics[0]
+
     def takes(self, y: Floats) -> bool:
         return True
+
+    def mean_of(self, y: Floats) -> tuple[Floats, Floats]:
+        """Returns each row's part of the two totals whose ratio goes to `base_score`."""
+        return y, np.ones_like(y)
 
     def base_score(self, mean: float) -> float:
         return mean
@@ -38,9 +50,11 @@ class Objective:
     def derivatives(self, margins: Floats, y: Floats) -> tuple[Floats, Floats]:
         return margins - y, np.ones_like(margins)
 
-    def curvature(self, mean: float) -> float:
-        """Returns the second derivative of a row of weight 1 about which the model knows little."""
-        return 1
+    def most_value(self) -> float:
+        """Returns the largest size of a leaf's value, before `eta`."""
+        settings = self.settings
+        is_limited = self.is_logarithmic and not settings.is_exact
+        return settings.max_delta_step or (MOST_STEP / settings.eta if is_limited else math.inf)
 
     def parameters(self) -> dict[str, float]:
         """Returns what XGBoost keeps about the objective in a model's file."""
@@ -54,10 +68,16 @@ class Objective:
 class PseudoHuber(Objective):
     metrics = ("mphe", "rmse", "mae")
 
+    def mean_of(self, y: Floats) -> tuple[Floats, Floats]:
+        if self.settings.is_exact:  # XGBoost takes one step from 0.
+            return self.derivatives(y, np.zeros_like(y))
+        return super().mean_of(y)
+
     def derivatives(self, margins: Floats, y: Floats) -> tuple[Floats, Floats]:
         scale = 1 + np.square((margins - y) / self.settings.huber_slope)
         root = np.sqrt(scale)
-        return (margins - y) / root, 1 / (scale * root)
+        # Far from the label the true h is next to nothing, and a step by it overshoots. This one cannot.
+        return (margins - y) / root, 1 / (scale * root if self.settings.is_exact else root)
 
     def parameters(self) -> dict[str, float]:
         return {"huber_slope": self.settings.huber_slope}
@@ -66,12 +86,14 @@ class PseudoHuber(Objective):
 class Logistic(Objective):
     metrics: tuple[str, ...] = ("logloss", "error", "auc", "aucpr", "rmse", "mae")
     labels = "from 0 to 1"
-    has_classes = True
+    has_classes = is_logarithmic = True
 
     def takes(self, y: Floats) -> bool:
         return bool(((y >= 0) & (y <= 1)).all())
 
     def base_score(self, mean: float) -> float:
+        if self.settings.is_exact and self.settings.scale_pos_weight != 1:  # XGBoost takes one step from 0.5.
+            return 1 / (1 + math.exp(2 - 4 * mean))
         return min(max(mean, LEAST_MEAN), 1 - LEAST_MEAN)
 
     def link(self, score: float) -> float:
@@ -84,17 +106,15 @@ class Logistic(Objective):
         p = self.predict(margins)
         return p - y, np.maximum(p * (1 - p), LEAST_CURVATURE)
 
-    def curvature(self, mean: float) -> float:
-        return 0.25
-
 
 class LogisticRegression(Logistic):
     metrics = ("rmse", "mae", "logloss")
+    loss = "logloss"
 
 
 class Softmax(Objective):
     metrics = ("mlogloss", "merror")
-    has_classes = True
+    has_classes = is_logarithmic = True
 
     def __init__(self, settings: Settings) -> None:
         super().__init__(settings)
@@ -119,9 +139,6 @@ class Softmax(Objective):
         p = self.predict(margins)
         return p - (np.arange(self.outputs)[:, None] == y), np.maximum(2 * p * (1 - p), LEAST_CURVATURE)
 
-    def curvature(self, mean: float) -> float:
-        return 0.5
-
     def parameters(self) -> dict[str, float]:
         return {"num_class": self.outputs}
 
@@ -129,6 +146,7 @@ class Softmax(Objective):
 class Poisson(Objective):
     metrics: tuple[str, ...] = ("poisson-nloglik", "rmse", "mae")
     labels = "from 0 to 1e15"
+    is_logarithmic = True
 
     def takes(self, y: Floats) -> bool:
         return bool((y >= 0).all())
@@ -146,9 +164,6 @@ class Poisson(Objective):
         mean = np.exp(margins)
         return mean - y, mean * math.exp(self.settings.max_delta_step)
 
-    def curvature(self, mean: float) -> float:
-        return max(mean, 0.25) * _rounded(math.exp(self.settings.max_delta_step))
-
     def parameters(self) -> dict[str, float]:
         return {"max_delta_step": self.settings.max_delta_step}
 
@@ -164,9 +179,6 @@ class Gamma(Poisson):
         ratio = y * np.exp(-margins)
         return 1 - ratio, ratio
 
-    def curvature(self, mean: float) -> float:
-        return 1
-
     def parameters(self) -> dict[str, float]:
         return {}
 
@@ -178,9 +190,6 @@ class Tweedie(Poisson):
         power = self.settings.tweedie_variance_power
         seen, expected = y * np.exp((1 - power) * margins), np.exp((2 - power) * margins)
         return expected - seen, (2 - power) * expected + (power - 1) * seen
-
-    def curvature(self, mean: float) -> float:
-        return _rounded(self.base_score(mean) ** (2 - self.settings.tweedie_variance_power))
 
     def parameters(self) -> dict[str, float]:
         return {"tweedie_variance_power": self.settings.tweedie_variance_power}
@@ -225,8 +234,3 @@ def of(settings: Settings) -> Objective:
         except (ValueError, ZeroDivisionError):
             raise BadRequest(f"{name} cannot start from base_score={settings.base_score}") from None
     return objective
-
-
-def _rounded(value: float) -> float:
-    """Drops the last bits, in which two banks' mathematical libraries may differ."""
-    return float(np.float32(value))

@@ -38,7 +38,7 @@ class Reporter:
             scores = dict(model.scores[self._rounds]) if model.scores else {}
             self._rounds += 1
             progress = Progress(self._job, self._rounds, model.settings.num_boost_round, scores)
-            is_due = model.is_done() or time.monotonic() - self._shown >= SHOW_EVERY_S
+            is_due = model.has_all_trees() or time.monotonic() - self._shown >= SHOW_EVERY_S
             if callable(self._progress):
                 self._progress(progress)
             elif self._progress and is_due and self._rounds == rounds:

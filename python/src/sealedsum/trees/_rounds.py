@@ -5,6 +5,7 @@ import math
 import time
 from collections.abc import Collection, Sequence
 from contextlib import suppress
+from dataclasses import dataclass
 
 import numpy as np
 from numpy.typing import NDArray
@@ -22,6 +23,7 @@ from sealedsum.errors import (
     MixedQuestions,
     NotPublished,
     RoundClosed,
+    SealedSumError,
     Terms,
 )
 
@@ -29,6 +31,9 @@ Cells = NDArray[np.int64]
 
 TENSOR = "trees"
 TAG_CELLS, CELL_BYTES = 2, 3  # Every plan takes values of three bytes.
+SIGN_CELLS = 5
+"""The last cells of a round tell other banks which job has the model, so that they need not interrupt it."""
+MEETING, RUNNING, OVER = range(3)
 FIRST_REMINDER_S, REMIND_EVERY_S = 20, 120
 
 
@@ -39,6 +44,15 @@ class Interrupted(Exception):
         self.manifest = manifest
 
 
+@dataclass(frozen=True)
+class OtherJob:
+    """A job that does not have this bank."""
+
+    members: set[str]
+    has_same_name: bool
+    is_over: bool
+
+
 class Rounds:
     """Nothing that it sends is hidden from a compromised node, which can hand out a mixed round's totals."""
 
@@ -46,18 +60,19 @@ class Rounds:
         self.bank, self.job, self.wait = bank, job, wait
         self.round = 0
         """The round of the next exchange."""
+        self.stage = MEETING
         self.last_seen: set[str] = set()
         """The banks in the round of the last exchange."""
         self._take_shape(bank.layout, bank.bound)
 
     def _take_shape(self, layout: dict[str, tuple[int, ...]], bound: float) -> None:
-        if not self.bank.summed or list(layout) != [TENSOR] or layout[TENSOR] <= (TAG_CELLS,):
+        if not self.bank.summed or list(layout) != [TENSOR] or layout[TENSOR] <= (TAG_CELLS + SIGN_CELLS,):
             raise BadRequest(
                 f'model "{self.bank.model}" is not for trees: have an operator add one with the tensors of '
                 "sealedsum.trees.layout(), and open it with Bank(kit, model=NAME)"
             )
         self._cells, self.bound = layout[TENSOR][0], int(bound)
-        self.room = self._cells - TAG_CELLS
+        self.room = self._cells - TAG_CELLS - SIGN_CELLS
 
     def status(self) -> Status:
         return Deadline(self.wait).persist(self.bank.name, self.bank.status)
@@ -68,11 +83,29 @@ class Rounds:
             self.round, status.open_round or (status.latest_published or status.restored_from) + 1
         )
 
-    def await_quiet(self, seconds: float, deadline: Deadline) -> None:
-        """Returns once no round has published for so long, or at the deadline."""
-        latest = -1
-        while latest != (latest := self.status().latest_published) and deadline.left():
+    def other_job(self) -> OtherJob | None:
+        """Returns the job of the latest round, if that round had all its members and this bank is none."""
+        if not (latest := self.status().latest_published):
+            return None
+        try:
+            aggregate = self.bank.fetch(latest, wait=0)
+        except SealedSumError:  # A roll call finds out the same, at the cost of an interruption.
+            return None
+        banks, cells = sorted(aggregate.manifest.banks), aggregate.tensors[TENSOR]
+        job, members, stage = np.split(cells[-SIGN_CELLS:] // len(banks), [2, 4])
+        if self.bank.name in banks or not np.array_equal(members, _sign_of(banks)):
+            return None
+        return OtherJob(set(banks), np.array_equal(job, _sign_of(self.job)), stage.item() == OVER)
+
+    def await_turn(self, seconds: float, deadline: Deadline) -> None:
+        """Returns once the other job has ended, or no round has published for so long, or at the deadline."""
+        latest = self.status().latest_published
+        while deadline.left():
             time.sleep(min(seconds, deadline.left()))
+            if latest == (latest := self.status().latest_published):
+                return
+            if not (other := self.other_job()) or other.is_over:
+                return
 
     def gather(
         self, question: str, cells: Cells, members: Sequence[str], patience: float = math.inf
@@ -104,6 +137,8 @@ class Rounds:
         name = hashlib.sha256(f"{question} in {self.round}, {self._cells}, {self.bound}".encode()).digest()
         tag, filled = to_cells(name[: TAG_CELLS * CELL_BYTES]), np.zeros(self._cells, np.int64)
         filled[: TAG_CELLS + len(cells)] = np.concatenate([tag, cells])
+        if self.stage != MEETING:
+            filled[-SIGN_CELLS:] = [*_sign_of(self.job), *_sign_of(sorted(members)), self.stage]
         try:
             self._submit(filled, name.hex(), f"job of {among_of(members)}" if members else None)
             manifest, totals = self._fetch(owing)
@@ -179,6 +214,10 @@ class Rounds:
                 f"{waiting} Nothing is lost: the job goes on once all members make the same call again"
             )
         log.warning("%s: %s", self.bank.name, waiting)
+
+
+def _sign_of(value: object) -> Cells:
+    return to_cells(hashlib.sha256(ascii(value).encode()).digest()[: 2 * CELL_BYTES])
 
 
 def listed(banks: Sequence[str]) -> str:

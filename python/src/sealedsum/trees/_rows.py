@@ -25,6 +25,8 @@ class Schema:
     names: tuple[str, ...]
     categories: dict[int, Any]
     """The pandas type of each column of categories, by its number."""
+    has_own_names: bool
+    """Whether the names came with the columns, and not in a list beside them."""
 
     def labels(self, column: int) -> list[str] | None:
         if column not in self.categories:
@@ -75,6 +77,8 @@ def read(x: Any, y: Any, weight: Any, names: Sequence[str] | None, what: str) ->
 def read_validation(valid: Any, names: Sequence[str] | None, like: Schema) -> Rows:
     if not isinstance(valid, tuple | list) or len(valid) not in (2, 3):
         raise BadUpdate("valid must be (x, y) or (x, y, weight)")
+    if all(hasattr(part, "__len__") and not len(part) for part in valid[:2]):
+        return Rows(like, [np.zeros(0, np.float32)] * len(like.names), np.zeros(0), np.zeros(0))
     rows = read(valid[0], valid[1], valid[2] if len(valid) == 3 else None, names, "validation")
     if rows.schema.names != like.names:
         raise BadUpdate("the validation rows must have the training rows' columns, in the same order")
@@ -101,7 +105,11 @@ def _names(own: list[Any], given: Sequence[str] | None, what: str) -> tuple[str,
 
 
 def _read_frame(x: Any, given: Sequence[str] | None, what: str) -> tuple[Schema, list[Column]]:
-    names, categories, columns = _names(list(x.columns), given, what), {}, []
+    # XGBoost joins the levels of a name in this way.
+    own = (
+        [" ".join(map(str, name)) for name in x.columns] if hasattr(x.columns, "levels") else list(x.columns)
+    )
+    names, categories, columns = _names(own, given, what), {}, []
     for i, (name, dtype) in enumerate(zip(names, x.dtypes, strict=True)):
         values = x.iloc[:, i]
         if dtype.name == "category":
@@ -116,7 +124,7 @@ def _read_frame(x: Any, given: Sequence[str] | None, what: str) -> tuple[Schema,
                 f"column {name!r} has the type {dtype}: make it a number, or a pandas.CategoricalDtype "
                 "with the categories that all banks have agreed on"
             )
-    return Schema(names, categories), columns
+    return Schema(names, categories, own != list(range(len(own)))), columns
 
 
 def _read_array(x: Any, given: Sequence[str] | None, what: str) -> tuple[Schema, list[Column]]:
@@ -128,7 +136,7 @@ def _read_array(x: Any, given: Sequence[str] | None, what: str) -> tuple[Schema,
             f"convert this {type(x).__name__}"
         )
     columns = [_plain(table[:, i].astype(np.float64).filled(np.nan)) for i in range(table.shape[1])]
-    return Schema(_names(list(range(len(columns))), given, what), {}), columns
+    return Schema(_names(list(range(len(columns))), given, what), {}, False), columns
 
 
 def _plain(values: NDArray[Any]) -> Column:

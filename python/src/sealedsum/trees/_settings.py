@@ -89,6 +89,11 @@ class Settings:
     seed: int = 0
     nthread: int = 0
 
+    @property
+    def is_exact(self) -> bool:
+        """Whether the call asks for XGBoost's very trees, and so for its rules even where they overshoot."""
+        return not self.noise and not self.pipeline and self.min_child_weight is not None
+
     def shared(self) -> dict[str, Any]:
         """Returns what must be the same at every bank."""
         return {name: value for name, value in asdict(self).items() if name != "nthread"}

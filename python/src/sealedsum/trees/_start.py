@@ -1,22 +1,36 @@
 """The sums that come before the first tree: the weights, the first prediction, and the bins."""
 
 import json
-from dataclasses import dataclass, replace
+from dataclasses import asdict, dataclass, replace
+from functools import partial
 from typing import Any
 
 import numpy as np
 
-from sealedsum.errors import BadUpdate
-from sealedsum.trees import _cuts, _metrics
+from sealedsum.errors import BadUpdate, MixedQuestions
+from sealedsum.trees import _columns, _cuts, _metrics, _scales
 from sealedsum.trees._folder import Arrays
 from sealedsum.trees._kernel import Floats
 from sealedsum.trees._masks import Sums
 from sealedsum.trees._objectives import LEAST_MEAN, Objective
+from sealedsum.trees._rounds import Cells, listed
 from sealedsum.trees._rows import Column, Rows
-from sealedsum.trees._tree import Plan
+from sealedsum.trees._tree import LEAST_ROWS, Plan
 
-LEAST_ROWS = 40
-"""By default a child weighs as much as so many of the heavier rows could. See journal/boosted-trees.md."""
+MOST_ROWS = 2**48
+
+
+class Misplaced(MixedQuestions):
+    """A member's columns are not in the order of their names."""
+
+
+@dataclass(frozen=True)
+class Census:
+    rows: int
+    """How many all members have."""
+    hiders: int
+    """How many members have enough of them for a noise that nobody can work out."""
+    labels_vary: bool
 
 
 @dataclass(frozen=True)
@@ -27,36 +41,34 @@ class Start:
     base_score: float
     margins: Floats
     """Each output's first margin."""
-    sizes: Floats
-    """As `sizes_of` gives them, for all banks' first gradients."""
-    row_weight: float
-    """The h of one of the heavier rows, while the model knows little about it."""
     valid_weight: float
+    census: Census
 
     def arrays(self) -> Arrays:
-        numbers = [
-            self.plan.min_child_weight,
-            self.base_score,
-            self.margins.tolist(),
-            self.sizes.tolist(),
-            self.row_weight,
-            self.valid_weight,
-        ]
-        text = json.dumps([*numbers, [len(cuts) for cuts in self.cuts]]).encode()
+        facts = {
+            "base_score": self.base_score,
+            "margins": self.margins.tolist(),
+            "valid_weight": self.valid_weight,
+            "census": asdict(self.census),
+            "cuts": [len(cuts) for cuts in self.cuts],
+        }
         return {
-            "start": np.frombuffer(text, np.uint8),
+            "start": np.frombuffer(json.dumps(facts).encode(), np.uint8),
             "columns": self.plan.columns,
             "cuts": np.concatenate(self.cuts),
         }
 
     @classmethod
     def of(cls, arrays: Arrays, objective: Objective) -> "Start":
-        least, base_score, margins, sizes, *weights, counts = json.loads(arrays["start"].tobytes())
-        plan, cuts = (
-            Plan(objective.settings, arrays["columns"], least),
-            np.split(arrays["cuts"], np.cumsum(counts)[:-1]),
+        facts = json.loads(arrays["start"].tobytes())
+        return cls(
+            Plan(objective, arrays["columns"]),
+            np.split(arrays["cuts"], np.cumsum(facts["cuts"])[:-1]),
+            facts["base_score"],
+            np.array(facts["margins"]),
+            facts["valid_weight"],
+            Census(**facts["census"]),
         )
-        return cls(plan, cuts, base_score, np.array(margins), np.array(sizes), *weights)
 
 
 def weighted(rows: Rows, objective: Objective) -> Rows:
@@ -79,38 +91,41 @@ def gradients_of(objective: Objective, margins: Floats, rows: Rows) -> Floats:
     return gradients
 
 
-def sizes_of(gradients: Floats) -> Floats:
-    """Returns the totals of the magnitudes of g and of h, and then those of their squares."""
-    return np.array([np.abs(gradients).sum((0, 2)), np.square(gradients).sum((0, 2))])
-
-
-def agree(sums: Sums, objective: Objective, rows: Rows, valid: Rows | None) -> Start:
+def agree(sums: Sums, objective: Objective, rows: Rows, valid: Rows | None) -> tuple[Start, Cells]:
+    """Also returns the sizes of all members' first gradients."""
     settings, w = objective.settings, rows.weight
     scored = [valid.weight.sum(), (valid.weight * valid.y).sum()] if valid else [0, 0]
     by_class: Any = np.bincount(rows.y.astype(np.intp), w, objective.outputs) if objective.outputs > 1 else []
-    reals = sums.to_digits(np.array([w.sum(), np.square(w).sum(), (w * rows.y).sum(), *scored, *by_class]))
-    counts = [len(w), *(np.count_nonzero(~np.isnan(column)) for column in rows.columns)]
-    totals = sums.add(np.concatenate([reals, counts]))
-    weight, squares, labels, valid_weight, valid_labels, *classes = sums.from_digits(
+    mean = [(w * part).sum() for part in objective.mean_of(rows.y)]
+    reals = sums.to_digits(np.array([w.sum(), (w * rows.y).sum(), *mean, *scored, *by_class]))
+    values = (np.count_nonzero(~np.isnan(column)) for column in rows.columns)
+    counts = np.array([len(w), len(w) >= LEAST_ROWS, len(w) > 0, *values], np.int64)
+    totals = sums.add(np.concatenate([reals, sums.to_counts(counts, MOST_ROWS)]))
+    weight, labels, above, below, valid_weight, valid_labels, *classes = sums.from_digits(
         totals[: len(reals)]
     ).tolist()
+    count, large, not_empty, *present = sums.from_counts(totals[len(reals) :], MOST_ROWS).tolist()
     if not weight or (valid and not valid_weight):
         raise BadUpdate(f"no bank has any {'validation' if weight else 'training'} row with a weight above 0")
     if not 0 < valid_labels < valid_weight and valid and set(settings.eval_metric) & set(_metrics.AREAS):
         raise BadUpdate("auc and aucpr need validation rows of both classes")
 
-    score = objective.base_score(labels / weight) if settings.base_score is None else settings.base_score
+    score = objective.base_score(above / (below or 1)) if settings.base_score is None else settings.base_score
     score = float(np.float32(score))
     margins = np.full(objective.outputs, objective.link(score), np.float64)
     if classes and settings.base_score is None:
         margins = (
             np.log(np.maximum(np.array(classes) / weight, LEAST_MEAN)).astype(np.float32).astype(np.float64)
         )
-    row_weight = objective.curvature(labels / weight) * squares / weight
-    least = LEAST_ROWS * row_weight if settings.min_child_weight is None else settings.min_child_weight
 
-    count, present = totals[len(reals)], totals[len(reals) + 1 :]
-    cuts, categories = _cuts_of(sums, rows, present, settings.max_bin), rows.schema.categories
+    categories = rows.schema.categories
+    spreads = _cuts.agree(
+        [column[:0] if i in categories else column for i, column in enumerate(rows.columns)],
+        np.array([0 if i in categories else number for i, number in enumerate(present)]),
+        settings.max_bin,
+        partial(sums.add_counts, most=count),
+    )
+    cuts = [spread.cuts(settings.max_bin) for spread in spreads]
     columns = [
         (
             len(categories[i].categories) + 1 if i in categories else len(cuts[i]) + 2,
@@ -120,20 +135,25 @@ def agree(sums: Sums, objective: Objective, rows: Rows, valid: Rows | None) -> S
         )
         for i, slope in enumerate(settings.monotone_constraints)
     ]
+
+    doubts = np.zeros((len(sums.members), 2), np.int64)
+    if not rows.schema.has_own_names and (swap := _columns.misplaced(spreads, len(w), count)):
+        doubts[sums.place] = swap
+    varies = not np.allclose(rows.y[w > 0], labels / weight, 1e-9, 0)
     first = gradients_of(objective, np.repeat(margins[:, None], len(w), 1), rows)
-    sizes = sums.add_reals(sizes_of(first).ravel()).reshape(2, 2)
-    return Start(
-        Plan(settings, np.array(columns, np.int32), least),
-        cuts,
-        score,
-        margins,
-        sizes,
-        row_weight,
-        valid_weight,
-    )
+    own = np.concatenate([[varies], doubts.ravel(), _scales.sizes_of(first)])
+    totals = sums.add_counts(own, max(count * objective.outputs, len(columns)))
+    _refuse_swaps(sums.members, totals[1:][: doubts.size].reshape(-1, 2), rows.schema.names)
+    census = Census(count, large if large > 1 else not_empty, bool(totals[0]))
+    start = Start(Plan(objective, np.array(columns, np.int32)), cuts, score, margins, valid_weight, census)
+    return start, totals[1 + doubts.size :]
 
 
-def _cuts_of(sums: Sums, rows: Rows, present: _cuts.Counts, max_bin: int) -> list[Column]:
-    is_number = np.array([i not in rows.schema.categories for i in range(len(rows.columns))])
-    columns = [column if keep else column[:0] for column, keep in zip(rows.columns, is_number, strict=True)]
-    return _cuts.agree(columns, present * is_number, max_bin, sums.add)
+def _refuse_swaps(members: list[str], swaps: Cells, names: tuple[str, ...]) -> None:
+    if doubting := [bank for bank, swap in zip(members, swaps, strict=True) if swap.any()]:
+        own, theirs = (names[i] for i in swaps[members.index(doubting[0])])
+        raise Misplaced(
+            f"the columns at {listed(doubting)} seem to be in another order than the other banks': "
+            f"{doubting[0]}'s {own!r} looks like their {theirs!r}. Have every bank check its array against "
+            "feature_names, and call again. A bank that is sure of its order can pass a DataFrame instead"
+        )

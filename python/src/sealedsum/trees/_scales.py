@@ -1,0 +1,81 @@
+"""How large one row's gradient may be in a total, and so how loud the noise must be that hides it.
+
+The members count their gradients by size. A limit is never above the size that several rows reach, so no
+single row decides it. See journal/trees-on-rare-fraud.md.
+"""
+
+import math
+from dataclasses import dataclass
+
+import numpy as np
+
+from sealedsum.trees._kernel import Floats
+from sealedsum.trees._rounds import Cells
+
+SHIFT = 21
+"""The sizes in one count differ only in so many last bits of a float32. That makes four counts an octave."""
+STEPS = 0x7F800000 >> SHIFT
+EDGES = (np.arange(STEPS, dtype=np.uint32) << np.uint32(SHIFT)).view(np.float32).astype(np.float64)
+CROWD = 10
+"""At least so many rows reach a limit."""
+ROWS_OF_NOISE = 2
+"""The deviation of the noise in a count of rows."""
+SPLITS_SHARE, LEAVES_SHARE = 1 / 1000, 1 / 500
+"""A limit follows the total size of all gradients. Where that is small, less noise is worth a lower limit."""
+LEAST_SLOTS, ROWS_FOR_A_SLOT = 16, 250
+
+
+@dataclass(frozen=True)
+class Scale:
+    """Each array has the most that one row's g and h may be, and then `ROWS_OF_NOISE` if rows are counted."""
+
+    of_splits: Floats
+    of_leaves: Floats
+    slots: int
+    """How many slots of a column the rows can fill well above the noise."""
+
+    @classmethod
+    def of(cls, counts: Cells) -> "Scale":
+        """Takes all members' `sizes_of`."""
+        total, usual, most = np.transpose([_sizes(own) for own in counts.reshape(2, STEPS)])
+        of_splits = np.minimum(np.clip(SPLITS_SHARE * total, usual / 2, 2 * usual), most)
+        of_leaves = np.minimum(np.maximum(LEAVES_SHARE * total, 2 * usual), most)
+        slots = max(int(total[0] / usual[0] / ROWS_FOR_A_SLOT), LEAST_SLOTS)
+        return cls(np.append(of_splits, ROWS_OF_NOISE), np.append(of_leaves, 0), slots)
+
+    def array(self) -> Floats:
+        return np.array([*self.of_splits, *self.of_leaves, self.slots])
+
+    @classmethod
+    def from_array(cls, array: Floats) -> "Scale":
+        return cls(array[:3], array[3:6], int(array[6]))
+
+
+def sizes_of(gradients: Floats) -> Cells:
+    """Counts the rows by the size of g, and then by that of h."""
+    sizes = np.minimum(np.abs(gradients), EDGES[-2]).astype(np.float32).view(np.int32) >> SHIFT
+    return np.concatenate([np.bincount(sizes[:, i].ravel(), minlength=STEPS) for i in range(2)])
+
+
+def totals_of(counts: Cells) -> list[float]:
+    """Returns about the total size of g, and that of h."""
+    return [math.fsum(own * EDGES) for own in counts.reshape(2, STEPS)]
+
+
+def share_within(limits: Floats, gradients: Floats) -> Floats:
+    """Returns the share of its weight that each row keeps. The last axes are g or h, and the row."""
+    g, h = np.moveaxis(gradients, -2, 0)
+    return np.asarray(1 / np.maximum(np.maximum(np.abs(g) / limits[0], h / limits[1]), 1))
+
+
+def _sizes(counts: Cells) -> tuple[float, float, float]:
+    """Returns the total size, the usual one, and the most that a crowd reaches.
+
+    The usual size is the mean, weighted by size. So it is that of the rows that matter, however few they are.
+    In both, no row counts for more than the crowd.
+    """
+    above = counts[:0:-1].cumsum()
+    top = max(STEPS - 1 - int(np.searchsorted(above, min(CROWD, max(above[-1], 1)))), 1)
+    sizes = np.minimum(EDGES, EDGES[top])
+    total = math.fsum(counts * sizes)
+    return total, math.fsum(counts * sizes * sizes) / total if total else EDGES[1], EDGES[top + 1]
