@@ -16,7 +16,6 @@ import (
 	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
-	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
@@ -174,9 +173,6 @@ func TestAPinnedRoundOutlastsItsRetentionAndItsSnapshot(t *testing.T) {
 }
 
 func TestAnOlderSnapshotGetsBackToThreeCopies(t *testing.T) {
-	if knownbug.Stands(t, "bug 589", "gets back only 1 of its") {
-		return
-	}
 	inTraining(t, specOfDifferences(3, 0), func(w *training) {
 		for n := uint64(1); n <= 4; n++ {
 			w.round(n, 0, 1, 2)

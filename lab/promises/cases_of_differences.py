@@ -274,17 +274,13 @@ def a_snapshot_outlives_every_disk_in_turn_while_no_bank_calls(f: Federation) ->
 def no_disk_is_safe_to_take_while_it_has_the_only_sound_snapshot(f: Federation) -> None:
     last = leave_to_the_nodes(training := Training(f, frozen_rows=20_000))
 
-    def newest_at(node: str) -> list[Path]:
-        """An older snapshot, which is kept for a revert, has a pin in its own folder."""
-        return [path for path in chunks_at(f, node) if not path.with_name("pin").exists()]
-
     def copies() -> list[set[tuple[str, ...]]]:
-        return [{path.parts[-2:] for path in newest_at(node)} for node in f.nodes]
+        return [{path.parts[-2:] for path in chunks_at(f, node)} for node in f.nodes]
 
     f.settle()
     expect(f.wait(lambda _: (held := copies())[0] and held.count(held[0]) == 3), "there are not three copies")
     for node in f.nodes[1:]:
-        spoil(training.rng, training.rng.choice(newest_at(node)), "flip")
+        spoil(training.rng, training.rng.choice(chunks_at(f, node)), "flip")
     empty_when_safe(f, f.nodes[0])
     training.expect_common(BANKS[0], last, training.fetch(BANKS[0], last)[1])
 

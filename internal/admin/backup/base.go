@@ -65,12 +65,15 @@ func (s Source) ledgerAndBases(ctx context.Context, f folder) (ledger *policy.Sn
 	} else if err != nil {
 		return nil, b, err
 	}
+	needs, err := s.needs(ctx, ledger, kept)
+	if err != nil {
+		return nil, b, err
+	}
 	for _, k := range kept {
-		// One node could offer many, and be slow to give them. Nor may any that no pin needs cost the backup.
-		isPinned := policy.PinsNeed(ledger.Pins, k.Pin.Tag())
-		if k == newest || !isPinned && (k.Nodes() < round.VouchersNeeded || ledger.Round(max(k.Pin.Round, 1)) == nil) {
+		if k == newest || !needs.Keeps(k.Pin) {
 			continue
 		}
+		isPinned := policy.PinsNeed(ledger.Pins, k.Pin.Tag()) // No other may cost the backup.
 		if err := s.copyBase(ctx, f, k); err == nil {
 			b.former = append(b.former, k.Pin)
 		} else if !errors.Is(err, remote.ErrBaseGone) && (isPinned || !refusal.Is(err, refusal.Unavailable)) {
@@ -79,6 +82,22 @@ func (s Source) ledgerAndBases(ctx context.Context, f folder) (ledger *policy.Sn
 	}
 	ledger, err = s.agreedSnapshot(ctx)
 	return ledger, b, err
+}
+
+// needs leaves out an unpinned snapshot that only one node has, since that could offer many, and be slow to give them.
+func (s Source) needs(ctx context.Context, ledger *policy.Snapshot, kept []*remote.KeptBase) (snapshot.Needs, error) {
+	course, err := s.cluster.Course(ctx)
+	if err != nil {
+		return snapshot.Needs{}, err
+	}
+	var pins []*snapshot.Pin
+	for _, k := range kept {
+		if k.Nodes() >= round.VouchersNeeded || policy.PinsNeed(ledger.Pins, k.Pin.Tag()) {
+			pins = append(pins, k.Pin)
+		}
+	}
+	retained := snapshot.Retained{Rounds: ledger.Rounds, Pins: ledger.Pins, RetainRounds: ledger.Settings.RetainRounds}
+	return course.Needs(retained, pins), nil
 }
 
 func (s Source) copyBase(ctx context.Context, f folder, k *remote.KeptBase) error {

@@ -219,6 +219,9 @@ func (l Load) on(nodes int) Cluster {
 // If there are spares, rounds retire, and the node keeps up to keptAsSpare of each result.
 func (l Load) StoreBytes(banks, taken, kept, keptAsSpare float64, isLarge bool) float64 {
 	sum, rounds := float64(l.Params.SumBytes()), float64(cmp.Or(l.RetainRounds, policy.DefaultRetainRounds))
+	if l.SnapshotBytes > 0 {
+		rounds += math.Floor(rounds / 2) // The oldest retained round needs those since the snapshot before it.
+	}
 	retired := sum + float64(l.Params.ShrunkBytes())
 	unretired := retired + sum
 	if isLarge {

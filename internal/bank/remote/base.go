@@ -79,9 +79,6 @@ type offeredBase struct {
 	copy *api.HeldBase
 }
 
-// mostFormer is how many former snapshots an honest node may have: one for each pinned round, and a few more.
-const mostFormer = policy.MaxPins + 4
-
 func (c *Cluster) pinsAt(ctx context.Context, name round.NodeName) (offers []offeredBase, _ error) {
 	held, err := c.HeldBaseAt(ctx, name)
 	if err == nil && held.IsUnknown && held.Tag == (round.Hash{}) {
@@ -92,16 +89,13 @@ func (c *Cluster) pinsAt(ctx context.Context, name round.NodeName) (offers []off
 	}
 	ctx, cancel := context.WithTimeout(ctx, timing.Stall)
 	defer cancel()
-	if held.Tag != (round.Hash{}) {
-		p, err := c.Conn(name).BasePin(ctx, held.Tag)
-		if err != nil {
-			return nil, err
-		}
-		offers = append(offers, offeredBase{p, held})
-	}
-	for _, tag := range held.Former[:min(len(held.Former), mostFormer)] {
-		if p, err := c.Conn(name).BasePin(ctx, tag); err == nil && tag != held.Tag { // It may have just let that go.
-			offers = append(offers, offeredBase{p, new(api.HeldBase)})
+	for i, tag := range held.Tags() {
+		p, err := c.Conn(name).BasePin(ctx, tag)
+		switch {
+		case err == nil && (i == 0 || tag != held.Tag):
+			offers = append(offers, offeredBase{p, held.CopyOf(tag)})
+		case err != nil && (tag == held.Tag || !refusal.Is(err, refusal.NotHeld)): // It may have just let a former one go.
+			return offers, err
 		}
 	}
 	return offers, nil
@@ -111,17 +105,25 @@ func (c *Cluster) pinsAt(ctx context.Context, name round.NodeName) (offers []off
 func (c *Cluster) LeadingTo(
 	ctx context.Context, kept []*KeptBase, ledger *policy.Snapshot, n round.Number,
 ) (*KeptBase, error) {
-	orders, err := c.Orders(ctx)
+	course, err := c.Course(ctx)
 	if err != nil {
 		return nil, err
 	}
-	course := snapshot.CourseOf(c.Federation().Model, c.Federation().InitialDigest, orders)
 	for _, k := range kept {
 		if course.CheckLeadsTo(k.Pin, n, ledger.Round) == nil {
 			return k, nil
 		}
 	}
 	return nil, nil
+}
+
+// Course returns the model's, by the signed orders.
+func (c *Cluster) Course(ctx context.Context) (*snapshot.Course, error) {
+	orders, err := c.Orders(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return snapshot.CourseOf(c.Federation().Model, c.Federation().InitialDigest, orders), nil
 }
 
 // HeldBaseAt asks one node, once.

@@ -43,7 +43,7 @@ func (k *Keeper) Run(ctx context.Context) {
 		} else {
 			k.compared.doubt()
 			k.health.Store(nil)
-			k.Rounds.View.NeededFrom.Store(0)
+			k.Rounds.View.Needs.Store(nil)
 			k.handOver(ctx, s)
 		}
 	}
@@ -57,10 +57,11 @@ type source struct {
 }
 
 // compare asks the other keepers, and in turn one more node, which may have been a keeper.
-// While this node may lack the newest snapshot, or part of it, it asks them all.
+// While this node may lack a snapshot, or part of one, it asks them all.
 func (k *Keeper) compare(ctx context.Context, s *rules.State, pass int) {
 	isDue, done := k.compared.begin()
-	names, isSound := keepers(s), k.Held().IsSound()
+	own := k.Held()
+	names, isSound := keepers(s), own.IsSound() && own.FormerRotten == nil
 	for i, node := range s.Nodes {
 		if (isDue || !isSound || i == pass%len(s.Nodes)) && !slices.Contains(names, node.Name) {
 			names = append(names, node.Name)
@@ -69,8 +70,8 @@ func (k *Keeper) compare(ctx context.Context, s *rules.State, pass int) {
 	others, err := k.ask(ctx, s, names)
 	k.noteCopies(s, others)
 	haveAllAnswered := err == nil && len(names) == len(s.Nodes) && !isAnyAway(s)
-	err = errors.Join(err, k.copyBest(ctx, s, others, haveAllAnswered), k.copyPinned(ctx, s))
-	k.Rounds.View.NeededFrom.Store(uint64(k.neededFrom(s, others, haveAllAnswered)))
+	err = errors.Join(err, k.copyBest(ctx, s, others, haveAllAnswered), k.copyFormer(ctx, others))
+	k.noteNeeds(s, others, haveAllAnswered)
 	if err != nil {
 		k.Log.Debug("could not copy the snapshot of the base", "error", err)
 		return
@@ -93,7 +94,7 @@ func (k *Keeper) ask(ctx context.Context, s *rules.State, names []round.NodeName
 			theirs, err = conn.HeldBase(ctx)
 			cancel()
 		}
-		if err == nil && theirs.Tag != (round.Hash{}) {
+		if err == nil && len(theirs.Tags()) > 0 {
 			others = append(others, source{theirs, name, conn})
 		}
 		if err == nil && theirs.IsUnknown && theirs.Tag == (round.Hash{}) {
@@ -106,7 +107,7 @@ func (k *Keeper) ask(ctx context.Context, s *rules.State, names []round.NodeName
 
 // copyBest gets the newest snapshot of which each chunk is sound somewhere.
 func (k *Keeper) copyBest(ctx context.Context, s *rules.State, others []source, haveAllAnswered bool) (failures error) {
-	others = slices.Clone(others)
+	others = slices.DeleteFunc(slices.Clone(others), func(other source) bool { return other.Tag == round.Hash{} })
 	slices.SortStableFunc(others, func(a, b source) int { return cmp.Compare(b.Round, a.Round) })
 	for len(others) > 0 {
 		own, best := k.Held(), others[0]
@@ -199,14 +200,21 @@ func (k *Keeper) beginCopy(ctx context.Context, p *snapshot.Pin) (*api.WantedChu
 	return k.begin(&k.copying, offered)
 }
 
-// handOver deletes the snapshot of a node that is no longer a keeper, once all who are have a sound one as new.
+// handOver deletes the snapshots of a node that is no longer a keeper, once all who are have a sound one as new, and
+// every one of its own that is needed.
 func (k *Keeper) handOver(ctx context.Context, s *rules.State) {
-	own := k.pinned()
-	if own == nil {
+	unlock := k.lock()
+	own, needed := k.held, slices.Clone(k.former)
+	if own != nil && k.isNeeded(s, own) {
+		needed = append(needed, own)
+	}
+	unlock()
+	if own == nil && len(needed) == 0 {
 		return
 	}
 	others, _ := k.ask(ctx, s, keepers(s))
-	if !k.isAtOtherKeepers(s, others, own.pin.Round) || !k.arePinnedAt(s, others) {
+	isLacking := func(a *kept) bool { return !isSoundAt(keepers(s), others, a.tag) }
+	if own != nil && !k.isAtOtherKeepers(s, others, own.pin.Round) || slices.ContainsFunc(needed, isLacking) {
 		return
 	}
 	defer k.lock()()

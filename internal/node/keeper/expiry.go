@@ -1,13 +1,11 @@
 package keeper
 
-// This file says which rounds a snapshot needs, and whether it leads to the model with them.
+// This file asks [snapshot.Course] what the retained rounds need.
 
 import (
-	"math"
 	"slices"
 
 	"github.com/sealedsum/sealedsum/internal/node/rules"
-	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/snapshot"
 )
@@ -34,31 +32,71 @@ func (k *Keeper) courseIn(s *rules.State) *course {
 	return c
 }
 
-// neededFrom returns the first round that must not expire, or 0 if none may. It goes by the oldest of the keepers'
-// snapshots. Three nodes go on with one marked down, and two copies must then do, as they do for the rounds' sums.
-func (k *Keeper) neededFrom(s *rules.State, others []source, haveAllAnswered bool) round.Number {
-	own, first, copies := k.Held(), round.Number(math.MaxUint64), 0
-	if haveAllAnswered && others == nil && own.Tag == (round.Hash{}) && !own.IsUnknown {
-		return s.Latest // There is no snapshot yet, but one of this round may come at any moment.
-	}
-	held := map[round.NodeName]*api.HeldBase{k.Self: own}
-	for _, other := range others {
-		held[other.name] = other.HeldBase
-	}
-	for _, name := range keepers(s) {
-		if node, _ := s.Node(name); node.Down {
-			continue
+// needs applies the one rule to some snapshots.
+func (k *Keeper) needs(s *rules.State, snapshots ...*snapshot.Pin) snapshot.Needs {
+	retained := snapshot.Retained{Rounds: s.SortedRounds(), Pins: s.Pins, RetainRounds: s.Settings.RetainRounds}
+	return k.courseIn(s).Needs(retained, snapshots)
+}
+
+// sound returns the snapshots that this disk has whole. The caller has the turn.
+func (k *Keeper) sound() (pins []*snapshot.Pin) {
+	for _, a := range append(slices.Clone(k.former), k.held) {
+		if a.isSound() {
+			pins = append(pins, a.pin)
 		}
-		h := held[name]
-		if h == nil || !h.IsSound() || s.Rounds[h.Round] == nil || s.Reverts.IsDiscarded(h.Round) {
-			return 0
+	}
+	return pins
+}
+
+// ownNeeds goes by this disk alone.
+func (k *Keeper) ownNeeds(s *rules.State) snapshot.Needs {
+	defer k.lock()()
+	return k.needs(s, k.sound()...)
+}
+
+// noteNeeds says which rounds may expire. That rests only on snapshots that will stay, and that every keeper has.
+// Three nodes go on with one marked down, and two copies must then do, as they do for the rounds' sums.
+func (k *Keeper) noteNeeds(s *rules.State, others []source, haveAllAnswered bool) {
+	own := k.Held()
+	working := slices.DeleteFunc(keepers(s), func(name round.NodeName) bool { n, _ := s.Node(name); return n.Down })
+	everybody := append(slices.Clone(others), source{HeldBase: own, name: k.Self})
+	k.settled = slices.DeleteFunc(k.ownNeeds(s).Snapshots, func(p *snapshot.Pin) bool {
+		return len(working) < round.ActiveReplicas || !isSoundAt(working, everybody, p.Tag())
+	})
+	settled := k.settled
+	needs := rules.Needs(func(now *rules.State) func(round.Number) bool {
+		needed := k.needs(now, settled...).Rounds
+		return func(n round.Number) bool { return needed[n] }
+	})
+	if haveAllAnswered && others == nil && len(own.Tags()) == 0 && !own.IsUnknown {
+		// There is no snapshot yet, but one of this round may come at any moment.
+		needs = func(*rules.State) func(round.Number) bool { return func(n round.Number) bool { return n >= s.Latest } }
+	}
+	k.Rounds.View.Needs.Store(&needs)
+}
+
+// isSoundAt reports whether each of some nodes has answered that it has a snapshot whole.
+func isSoundAt(names []round.NodeName, answers []source, tag round.Hash) bool {
+	return !slices.ContainsFunc(names, func(name round.NodeName) bool {
+		return !slices.ContainsFunc(answers, func(a source) bool { return a.name == name && a.CopyOf(tag).IsSound() })
+	})
+}
+
+// spared counts the rounds that are past their retention, and that the present base needs.
+func (k *Keeper) spared(s *rules.State) (count int) {
+	way := k.needs(s, k.settled...).WayTo(s.Base())
+	for _, r := range s.PastRetention() {
+		if slices.Contains(way, r.Number) {
+			count++
 		}
-		first, copies = min(first, h.Round), copies+1
 	}
-	if copies < round.ActiveReplicas {
-		return 0
-	}
-	return first
+	return count
+}
+
+// lost returns the rounds that are within their retention or pinned, and that this disk's snapshots do not lead to.
+func (k *Keeper) lost(s *rules.State) []round.Number {
+	past := s.PastRetention()
+	return slices.DeleteFunc(k.ownNeeds(s).Lost, func(n round.Number) bool { return slices.Contains(past, s.Rounds[n]) })
 }
 
 // isAnyAway reports whether a node that cannot be asked may yet return with a snapshot.

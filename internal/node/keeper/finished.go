@@ -35,7 +35,9 @@ func (k *Keeper) Unfinished() int {
 	return 0
 }
 
-func (k *Keeper) isInDoubt() bool { return k.verified.isDue() || k.compared.isDue() }
+func (k *Keeper) isInDoubt() bool {
+	return k.verified.isDue() || k.compared.isDue() || k.lacksFormer.Load()
+}
 
 func (k *Keeper) noteCopies(s *rules.State, others []source) {
 	if p := k.alone.Load(); p != nil && k.isAtOtherKeepers(s, others, p.Round) {
@@ -52,7 +54,7 @@ func (k *Keeper) HoldsUp(drain uint64) string {
 	if k.rereadsFor.Load() < drain || k.isInDoubt() {
 		return "is copying or reading the snapshot of the base"
 	}
-	if s.Latest == 0 || !k.Held().IsLost {
+	if s.Latest == 0 || !k.Held().IsLost && len(k.lost(s)) == 0 {
 		return ""
 	}
 	for _, node := range s.Nodes {
@@ -82,25 +84,28 @@ func (k *Keeper) wake() clock.Signal {
 	return k.woken
 }
 
-// read finds rot: in the pin, and in every chunk if that is due, and otherwise in one.
+// read finds rot in each snapshot: in its pin, and in every chunk if that is due, and otherwise in one.
 func (k *Keeper) read(ctx context.Context, pass int) {
 	isDue, done := k.verified.begin()
-	if k.scrubPin() {
+	if isPinSound := k.scrubPin(); k.scrubFormerPins() && isPinSound {
 		defer done()
 	}
-	k.scrubFormer(ctx, pass, isDue)
-	held := k.pinned()
-	if held == nil {
-		return
+	for _, a := range append(k.formers(), k.pinned()) {
+		if a != nil {
+			k.scrub(ctx, a, pass, isDue)
+		}
 	}
-	for _, chunk := range k.Held().Rotten { // The disk may have failed only for a moment.
-		if _, err := k.Chunk(held.tag, chunk); err != nil {
+}
+
+func (k *Keeper) scrub(ctx context.Context, a *kept, pass int, isWhole bool) {
+	for _, chunk := range k.lacking(a) { // The disk may have failed only for a moment.
+		if _, err := k.Chunk(a.tag, chunk); err != nil {
 			break
 		}
 	}
-	for chunk := 0; chunk < held.index.Chunks() && ctx.Err() == nil; chunk++ {
-		if isDue || chunk == pass%held.index.Chunks() {
-			_, _ = k.Chunk(held.tag, chunk) // it notes a chunk that has rotted
+	for chunk := 0; chunk < a.index.Chunks() && ctx.Err() == nil; chunk++ {
+		if isWhole || chunk == pass%a.index.Chunks() {
+			_, _ = k.Chunk(a.tag, chunk) // it notes a chunk that has rotted
 		}
 	}
 }

@@ -1,8 +1,7 @@
 package keeper
 
-// A step cannot be taken back, so a revert needs a snapshot from before its round. A keeper therefore keeps a few of
-// the snapshots that newer ones have replaced, for as long as the rounds that lead on from them are retained.
-// Those that a pinned round needs it also scrubs, and copies from other nodes.
+// A step cannot be taken back, so a retained round needs a snapshot from before it. A keeper therefore keeps those that
+// newer ones have replaced for as long as [snapshot.Course.Needs] names them, and looks after them like the newest.
 
 import (
 	"cmp"
@@ -12,7 +11,7 @@ import (
 	"slices"
 
 	"github.com/sealedsum/sealedsum/internal/node/rules"
-	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/snapshot"
@@ -40,9 +39,9 @@ func (k *Keeper) readFormer() bool {
 	return k.hasReadFormer
 }
 
-// retire keeps the snapshot that the node holds, which another is about to replace.
+// retire keeps the snapshot that the node holds, which another is about to replace. If it is damaged, it gets mended.
 func (k *Keeper) retire(next *kept) error {
-	if !k.held.isSound() || k.held.tag == next.tag {
+	if k.held == nil || k.held.tag == next.tag {
 		return nil
 	}
 	if err := k.folder().PutFormerPin(k.held.pin); err != nil {
@@ -52,24 +51,24 @@ func (k *Keeper) retire(next *kept) error {
 	return nil
 }
 
-// thinFormer keeps the oldest and the newest that may still be of use, and those that a pin or a revert needs.
-// It reports whether it has let any go.
+// isNeeded reports whether a snapshot adds to those that this disk has whole. The caller has the turn.
+func (k *Keeper) isNeeded(s *rules.State, a *kept) bool {
+	if a.pin.Round > s.Latest || s.Unreadable != nil || s.LackedRecord() != 0 { // The view may lack what needs it.
+		return true
+	}
+	pins := k.sound()
+	if !slices.Contains(pins, a.pin) {
+		pins = append(pins, a.pin)
+	}
+	return k.needs(s, pins...).Keeps(a.pin)
+}
+
+// thinFormer lets go of those that are not needed, and reports whether there were any.
 func (k *Keeper) thinFormer(s *rules.State) bool {
 	before := len(k.former)
-	k.former = slices.DeleteFunc(k.former, func(a *kept) bool {
-		first := max(a.pin.Round, 1)
-		return first <= s.Latest && s.Rounds[first] == nil && !s.LacksRecord(first) && !policy.PinsNeed(s.Pins, a.tag)
-	})
-	slices.SortFunc(k.former, func(a, b *kept) int { return cmp.Compare(a.pin.Round, b.pin.Round) })
-	var spare []*kept
-	for _, a := range k.former {
-		if !policy.PinsNeed(s.Pins, a.tag) {
-			spare = append(spare, a)
-		}
-	}
-	if len(spare) > 2 && k.held != nil && k.leadsOn(s, k.held.pin) {
-		k.former = slices.DeleteFunc(k.former, func(a *kept) bool { return slices.Contains(spare[1:len(spare)-1], a) })
-	}
+	k.former = slices.DeleteFunc(slices.Clone(k.former), func(a *kept) bool { return k.held != nil && k.held.tag == a.tag })
+	k.former = slices.DeleteFunc(slices.Clone(k.former), func(a *kept) bool { return !k.isNeeded(s, a) })
+	slices.SortStableFunc(k.former, func(a, b *kept) int { return cmp.Compare(a.pin.Round, b.pin.Round) })
 	return len(k.former) < before
 }
 
@@ -79,6 +78,11 @@ func (k *Keeper) tendFormer(s *rules.State) {
 	if k.thinFormer(s) {
 		k.removeOthers()
 	}
+}
+
+func (k *Keeper) formers() []*kept {
+	defer k.lock()()
+	return slices.Clone(k.former)
 }
 
 // formerWith returns the former snapshot that has a tag, or nil.
@@ -93,118 +97,128 @@ func (k *Keeper) formerWith(tag round.Hash) *kept {
 // formerLeadsOn reports whether a revert has made the model depend on one of them.
 func (k *Keeper) formerLeadsOn(s *rules.State) bool {
 	return s.Reverts.IsDiscarded(k.held.pin.Round) &&
-		slices.ContainsFunc(k.former, func(a *kept) bool { return k.leadsOn(s, a.pin) })
+		slices.ContainsFunc(k.former, func(a *kept) bool { return a.isSound() && k.leadsOn(s, a.pin) })
 }
 
-// scrubFormer reads one chunk of each snapshot that a pinned round needs, or all of them, and notes those that have rotted.
-func (k *Keeper) scrubFormer(ctx context.Context, pass int, isWhole bool) {
-	s, _ := k.Rounds.View.State()
-	for _, pin := range s.Pins {
-		a := k.formerWith(pin.Snapshot)
-		for chunk := 0; a != nil && chunk < a.index.Chunks() && ctx.Err() == nil; chunk++ {
-			if isWhole || chunk == pass%a.index.Chunks() {
-				_, _ = k.Chunk(a.tag, chunk)
+// scrubFormerPins writes the pin of each whole one that a restart would not find, and reports whether all are in place.
+func (k *Keeper) scrubFormerPins() bool {
+	defer k.lock()()
+	arePinned := k.hasReadFormer
+	for _, a := range k.former {
+		p, _, err := k.folder().FormerPin(a.tag.String())
+		if a.isSound() && (err != nil || p.Tag() != a.tag) && k.folder().PutFormerPin(a.pin) != nil {
+			arePinned = false
+		}
+	}
+	return arePinned
+}
+
+// copyFormer gets what this node lacks of the needed snapshots that other nodes have, beside its newest.
+// What none of them has is no failure, since waiting would not bring it back.
+func (k *Keeper) copyFormer(ctx context.Context, others []source) (failures error) {
+	for _, other := range others {
+		for _, tag := range other.Tags() {
+			// copyBest gets a newer one.
+			if own := k.Held(); own.CopyOf(tag).Tag != tag && (tag != other.Tag || other.Round <= own.Round) {
+				failures = errors.Join(failures, k.adopt(ctx, tag, other, others))
 			}
 		}
 	}
-}
-
-// copyPinned gets what this node lacks of the snapshots that pinned rounds need, if any other node has it.
-func (k *Keeper) copyPinned(ctx context.Context, s *rules.State) (failures error) {
-	for _, pin := range s.Pins {
-		tag := pin.Snapshot
-		if tag == (round.Hash{}) || k.Held().Has(tag) && !k.hasRotted(tag) {
-			continue
+	for _, a := range k.formers() {
+		s, _ := k.Rounds.View.State()
+		if k.tendFormer(s); k.formerWith(a.tag) == a { // An older one may have made it needless.
+			failures = errors.Join(failures, k.mend(ctx, a, others))
 		}
-		var names []round.NodeName
-		for _, node := range s.Nodes {
-			names = append(names, node.Name)
-		}
-		others, err := k.ask(ctx, s, names)
-		others = slices.DeleteFunc(others, func(other source) bool { return !other.Has(tag) })
-		if len(others) > 0 {
-			err = fromAny(ctx, others, func(_ context.Context, other source) error { return k.copyFormer(ctx, tag, other) })
-		}
-		if errors.Is(err, errRotten) { // It may be lost everywhere, and must not then hold up every drain.
-			k.Log.Debug("could not mend the snapshot of a pinned round", "round", pin.Round)
-			continue
-		}
-		failures = errors.Join(failures, err)
 	}
+	k.lacksFormer.Store(failures != nil)
 	return failures
 }
 
-func (k *Keeper) hasRotted(tag round.Hash) bool {
-	former := k.formerWith(tag)
-	defer k.lock()()
-	return former != nil && !former.isSound()
-}
-
-func (k *Keeper) copyFormer(ctx context.Context, tag round.Hash, from source) error {
-	soon, cancel := context.WithTimeout(ctx, timing.Stall)
+// adopt lists another node's snapshot among this one's former ones, with every chunk lacking, if it is needed.
+func (k *Keeper) adopt(ctx context.Context, tag round.Hash, from source, others []source) error {
+	var copies []*api.HeldBase
+	for _, other := range having(others, tag) {
+		copies = append(copies, other.CopyOf(tag))
+	}
+	if !api.MakeAWhole(copies) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, timing.Stall)
 	defer cancel()
-	p, err := from.conn.BasePin(soon, tag)
-	if err != nil {
+	p, err := from.conn.BasePin(ctx, tag)
+	if refusal.Is(err, refusal.NotHeld) { // It has just let that go.
+		return nil
+	} else if err != nil {
 		return err
 	}
-	in, err := k.check(soon, p)
-	if err != nil {
+	in, err := k.check(ctx, p)
+	if refusal.Is(err, refusal.BadRequest, refusal.Abandoned) { // No round pins it, so no bank would take it.
+		return nil
+	} else if err != nil {
 		return err
 	}
 	if in.tag != tag {
 		return errors.New("it gave another snapshot than it had named")
 	}
-	unlock := k.lock()
-	k.fetching = in
-	unlock()
-	err = k.fetchChunks(ctx, in, from)
-	if err == nil {
-		err = k.folder().PutFormerPin(p)
+	for chunk := range in.index.Chunks() {
+		in.lacking = append(in.lacking, chunk)
 	}
+	s, _ := k.Rounds.View.State()
 	defer k.lock()()
-	if err == nil {
-		k.fetching = nil
-		k.former = append(slices.DeleteFunc(k.former, func(a *kept) bool { return a.tag == tag }), in)
-	}
-	return err
+	k.former = append(k.former, in)
+	k.thinFormer(s)
+	return nil
 }
 
-// fetchChunks goes on past a chunk that the other node cannot give, since a third may have just that one.
-func (k *Keeper) fetchChunks(ctx context.Context, in *kept, from source) (lacking error) {
-	for chunk := range in.index.Chunks() {
-		if _, err := k.folder().Chunk(in.tag, in.index, chunk); err == nil {
+func having(others []source, tag round.Hash) []source {
+	return slices.DeleteFunc(slices.Clone(others), func(other source) bool { return other.CopyOf(tag).Tag != tag })
+}
+
+// mend goes on past a chunk that no node gives, since those that it gets may complete another node's copy.
+func (k *Keeper) mend(ctx context.Context, a *kept, others []source) error {
+	lacking, from := k.lacking(a), having(others, a.tag)
+	for i, chunk := range lacking {
+		mayHave := func(other source) bool { return !slices.Contains(other.CopyOf(a.tag).Rotten, chunk) }
+		if !slices.ContainsFunc(from, mayHave) {
 			continue
 		}
-		if 2*int64(in.index.ChunkSize(chunk)) > k.Disk.Free() {
-			return errors.New("the disk is too full for the snapshot of a pinned round")
+		k.lacksFormer.Store(true)
+		if 2*int64(len(lacking)-i)*int64(a.index.ChunkSize(0)) > k.Disk.Free() { // The rounds need the disk more.
+			return errors.New("the disk is too full for an older snapshot of the base")
 		}
-		soon, cancel := context.WithTimeout(ctx, timing.Stall)
-		data, err := from.conn.BaseChunk(soon, in.tag, chunk)
-		cancel()
-		if refusal.Is(err, refusal.NotHeld) || err == nil && !in.index.Has(chunk, data) {
-			lacking = errRotten
-			continue
-		}
-		if err == nil {
-			err = k.folder().PutChunk(in.tag, chunk, data)
-		}
-		if err != nil {
+		if err := k.copyChunk(ctx, a, chunk, from); err != nil {
 			return err
 		}
 	}
-	return lacking
+	if len(lacking) > 0 && !k.scrubFormerPins() {
+		return errors.New("the pin of an older snapshot of the base cannot be written")
+	}
+	return nil
 }
 
-var errRotten = errors.New("part of the snapshot of a pinned round has rotted there")
-
-// arePinnedAt reports whether some nodes all have each snapshot that this one keeps for a pinned round.
-func (k *Keeper) arePinnedAt(s *rules.State, others []source) bool {
-	own := k.Held()
-	for _, pin := range s.Pins {
-		lacks := func(other source) bool { return !other.Has(pin.Snapshot) }
-		if pin.Snapshot != (round.Hash{}) && own.Has(pin.Snapshot) && slices.ContainsFunc(others, lacks) {
-			return false
+// copyChunk does not fail if every node answers that it lacks the chunk.
+func (k *Keeper) copyChunk(ctx context.Context, a *kept, chunk int, from []source) error {
+	var data []byte
+	isInDoubt := false
+	err := fromAny(ctx, from, func(ctx context.Context, other source) (err error) {
+		data, err = other.conn.BaseChunk(ctx, a.tag, chunk)
+		isInDoubt = isInDoubt || err != nil && !refusal.Is(err, refusal.NotHeld)
+		if err == nil && !a.index.Has(chunk, data) {
+			return errors.New("it gave another chunk than the snapshot names")
 		}
+		return err
+	})
+	if err != nil && !isInDoubt {
+		return nil
+	} else if err != nil {
+		return err
 	}
-	return true
+	err = k.folder().PutChunk(a.tag, chunk, data)
+	defer k.lock()()
+	if !slices.Contains(k.former, a) { // Its other chunks may be gone.
+		k.removeOthers()
+	} else if err == nil {
+		a.gain(chunk)
+	}
+	return err
 }

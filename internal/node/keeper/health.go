@@ -5,7 +5,6 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
-	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
@@ -30,7 +29,8 @@ func (k *Keeper) noteHealth(ctx context.Context, s *rules.State) {
 	}
 	held := k.Held()
 	h.IsLost, h.IsOverdue = held.IsLost, held.IsOverdue
-	h.SparedRounds = s.Spared(round.Number(k.Rounds.View.NeededFrom.Load()))
+	lost := k.lost(s)
+	h.SparedRounds, h.LostRounds = k.spared(s), lost[:min(len(lost), mostNamed)]
 	if last := k.health.Load(); last != nil && last.Round == s.Latest {
 		h.Round, h.Differing, h.SomeDiffering = last.Round, last.Differing, last.SomeDiffering
 		return

@@ -49,6 +49,10 @@ type Keeper struct {
 	alone  atomic.Pointer[snapshot.Pin]
 	health atomic.Pointer[api.BaseHealth]
 	course atomic.Pointer[course]
+	// lacksFormer says that another node has a former snapshot, or part of one, that this one has yet to get.
+	lacksFormer atomic.Bool
+	// settled are the snapshots that every keeper had in the last pass. Only Run uses it.
+	settled []*snapshot.Pin
 
 	woken     clock.Signal // see wake
 	makeWoken sync.Once
@@ -62,11 +66,9 @@ type Keeper struct {
 	held, incoming, copying *kept
 	// early awaits the round that may pin it. Nothing is lost with it.
 	early *kept
-	// former have been replaced, and hasReadFormer says that the node knows them all.
+	// former lead to earlier rounds, and hasReadFormer says that the node knows them all. Some may not be whole yet.
 	former        []*kept
 	hasReadFormer bool
-	// fetching is one that a pinned round needs, and that the node is copying or mending.
-	fetching *kept
 }
 
 type kept struct {
@@ -79,6 +81,17 @@ type kept struct {
 }
 
 func (a *kept) isSound() bool { return a != nil && len(a.lacking) == 0 }
+
+// rotten returns the first of the chunks that it lacks.
+func (a *kept) rotten() []int {
+	rotten := slices.Sorted(slices.Values(a.lacking))
+	return rotten[:min(len(rotten), api.MostRotten)]
+}
+
+func (k *Keeper) lacking(a *kept) []int {
+	defer k.lock()()
+	return slices.Sorted(slices.Values(a.lacking))
+}
 
 func (k *Keeper) folder() snapshot.Folder { return snapshot.Folder{Files: k.Disk} }
 
@@ -118,13 +131,19 @@ func (k *Keeper) describe() *api.HeldBase {
 	answer.IsUnknown = k.isPinInDoubt
 	for _, former := range k.former {
 		answer.Former = append(answer.Former, former.tag)
+		if !former.isSound() {
+			if answer.FormerRotten == nil {
+				answer.FormerRotten = map[round.Hash][]int{}
+			}
+			answer.FormerRotten[former.tag] = former.rotten()
+		}
 	}
 	if held == nil {
 		return answer
 	}
 	answer.Tag, answer.Round = held.tag, held.pin.Round
-	if rotten := slices.Sorted(slices.Values(held.lacking)); rotten != nil {
-		answer.Rotten = rotten[:min(len(rotten), api.MostRotten)]
+	if !held.isSound() {
+		answer.Rotten = held.rotten()
 		return answer
 	}
 	first, latest := s.Rounds[max(held.pin.Round, 1)], s.Rounds[s.Latest]
@@ -346,9 +365,6 @@ func (k *Keeper) removeOthers() {
 	var wanted []string
 	if k.held != nil {
 		wanted = append(wanted, snapshot.PinName)
-	}
-	if k.fetching != nil {
-		wanted = append(wanted, k.fetching.tag.String())
 	}
 	for _, known := range append(k.all(), k.former...) {
 		wanted = append(wanted, known.tag.String())

@@ -247,22 +247,6 @@ func (s *State) reporters(r *round.Round, says func(round.NodeName, Report) bool
 
 func hasManifest(_ round.NodeName, report Report) bool { return report.HasManifest }
 
-// expire drops the oldest round beyond retention. Its manifest stays.
-func (s *State) expire() *Change {
-	overdue := s.pastRetention()
-	if len(overdue) == 0 {
-		return nil
-	}
-	oldest := overdue[0]
-	keepers := s.reporters(oldest, hasManifest)
-	if oldest.Phase != round.Retired && !custody.Of(custody.OnThree, keepers...).SurviveOneLoss() {
-		return nil
-	}
-	c := s.edit()
-	c.Retire, c.Drop = []round.Number{oldest.Number}, []round.Number{oldest.Number}
-	return c
-}
-
 // Report records what a node holds of a closed round. It does nothing if the
 // ledger has it already or has no more use for it.
 func (s *State) Report(report Report) *Change {

@@ -28,6 +28,11 @@ func baseWarnings(nodes []api.NodeStatus) (sentences []string) {
 			sentences = append(sentences, fmt.Sprintf("The snapshot of model %s is overdue. If the next round does not "+
 				"renew it, check that the banks fetch, and that the nodes' disks have room.", model))
 		}
+		if lost := lostAtAll(keepers[model]); lost != nil {
+			sentences = append(sentences, fmt.Sprintf("No node that answers has a snapshot of model %s that leads to round "+
+				"%s. Banks may be unable to fetch those rounds, and the model cannot be reverted to them. Start any node "+
+				"that is stopped, or keep a backup that has them.", model, someOf(lost)))
+		}
 		bySpared := func(a, b api.BaseHealth) int { return cmp.Compare(a.SparedRounds, b.SparedRounds) }
 		if spared := slices.MinFunc(keepers[model], bySpared).SparedRounds; spared > 0 {
 			sentences = append(sentences, fmt.Sprintf("Model %s keeps %d more of its rounds than its retention, since the "+
@@ -45,4 +50,17 @@ func baseWarnings(nodes []api.NodeStatus) (sentences []string) {
 		}
 	}
 	return sentences
+}
+
+// lostAtAll names the rounds that no keeper can rebuild. It names none while no keeper has the model itself.
+func lostAtAll(keepers []api.BaseHealth) (rounds []string) {
+	if !slices.ContainsFunc(keepers, func(h api.BaseHealth) bool { return !h.IsLost }) {
+		return nil
+	}
+	for _, n := range keepers[0].LostRounds {
+		if !slices.ContainsFunc(keepers, func(h api.BaseHealth) bool { return !slices.Contains(h.LostRounds, n) }) {
+			rounds = append(rounds, fmt.Sprint(n))
+		}
+	}
+	return rounds
 }

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/snapshot"
 	"github.com/sealedsum/sealedsum/internal/shared/transport"
@@ -29,6 +30,8 @@ type HeldBase struct {
 	IsUnknown bool `json:"unknown,omitempty"`
 	// Former has the tags of older snapshots that it keeps for a revert.
 	Former []round.Hash `json:"former,omitempty"`
+	// FormerRotten is Rotten for those.
+	FormerRotten map[round.Hash][]int `json:"former_rotten,omitempty"`
 	// Rotten has the first MostRotten of the chunks that it has yet to get again.
 	Rotten []int `json:"rotten,omitempty"`
 }
@@ -36,13 +39,31 @@ type HeldBase struct {
 // MostRotten bounds [HeldBase.Rotten].
 const MostRotten = 256
 
+// MostFormer is how many of [HeldBase.Former] anybody looks at. An honest node has one for each pinned round, up to
+// three for the retained rounds, and one for each revert, new key and new shape among those.
+const MostFormer = 3 * policy.MaxPins
+
 // IsSound reports whether the node has a snapshot, and knows of no damage to it.
 func (h *HeldBase) IsSound() bool {
 	return h.Tag != round.Hash{} && len(h.Rotten) == 0 && !h.IsUnknown
 }
 
-// Has reports whether the node has a snapshot with some tag, as its newest or as a former one.
-func (h *HeldBase) Has(tag round.Hash) bool { return h.Tag == tag || slices.Contains(h.Former, tag) }
+// Tags lists the node's snapshots, beginning with its newest.
+func (h *HeldBase) Tags() []round.Hash {
+	tags := append([]round.Hash{h.Tag}, h.Former[:min(len(h.Former), MostFormer)]...)
+	return slices.DeleteFunc(tags, func(tag round.Hash) bool { return tag == round.Hash{} })
+}
+
+// CopyOf describes the node's copy of one snapshot, as if that were its newest. Its Tag is zero if it has none.
+func (h *HeldBase) CopyOf(tag round.Hash) *HeldBase {
+	switch {
+	case h.Tag == tag:
+		return h
+	case slices.Contains(h.Former, tag):
+		return &HeldBase{Tag: tag, Rotten: h.FormerRotten[tag]}
+	}
+	return new(HeldBase)
+}
 
 // MakeAWhole reports whether no chunk is known to have rotted in all of some copies of one snapshot.
 func MakeAWhole(copies []*HeldBase) bool {
@@ -61,6 +82,8 @@ type BaseHealth struct {
 	IsOverdue bool `json:"overdue,omitempty"`
 	// SparedRounds are past their retention, and kept since some keeper's snapshot needs them.
 	SparedRounds int `json:"spared_rounds,omitempty"`
+	// LostRounds has the first few retained rounds that its own snapshots do not lead to.
+	LostRounds []round.Number `json:"lost_rounds,omitempty"`
 	// Differing counts the banks of Round whose base was not that of most.
 	Round         round.Number `json:"round,omitempty"`
 	Differing     int          `json:"differing,omitempty"`

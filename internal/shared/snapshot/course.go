@@ -71,26 +71,53 @@ func (c *Course) CheckLeadsTo(p *Pin, last round.Number, atHand func(round.Numbe
 	case p.Round == 0 && !c.hasDigest:
 		return errors.New("the snapshot has initial weights that no digest pins, and banks do not take those")
 	}
-	// After a revert, the round that pinned the snapshot need not be on the way to the result that the snapshot is.
-	x, _ := ParseIndex(p.Index)
-	isSnapshot := func(n round.Number, key round.Key) bool { return x != nil && x.Round == n && x.Key == key.ID }
-	if r := atHand(last); r != nil && isSnapshot(last, r.Key) {
+	s := startOf(p)
+	if r := atHand(last); r != nil && s.is(r) {
 		return nil
 	}
-	for n := last; n >= p.Round || x != nil && n > x.Round; {
+	for n := last; n >= p.Round || s.hasHeader && n > s.header.Round; {
 		r := atHand(n)
 		if r == nil || r.Previous >= n {
 			return fmt.Errorf("the snapshot of the base needs the sum of round %d, which is lacking", n)
 		}
-		if n == p.Round {
+		if c.isFirstAfter(s, r) {
 			return nil
 		}
-		n = c.baseOf(r)
-		if err := c.checkFollows(r); err != nil || n == 0 && p.Round == 0 || isSnapshot(n, r.Key) {
+		if err := c.checkFollows(r); err != nil {
 			return err
 		}
+		n = c.baseOf(r)
 	}
 	return fmt.Errorf("the snapshot of the base is pinned by round %d, which does not lead to round %d", p.Round, last)
+}
+
+// start is a snapshot, and what it says that it is.
+type start struct {
+	*Pin
+	header    Header
+	hasHeader bool
+}
+
+func startOf(p *Pin) start {
+	header, _, ok := parseHeader(p.Index)
+	return start{p, header, ok}
+}
+
+// is reports whether the snapshot is a round's result.
+func (s start) is(r *round.Round) bool { return s.isBaseOf(r.Number, r) }
+
+// isBaseOf reports whether the snapshot is the result of round n, under the key of round r.
+func (s start) isBaseOf(n round.Number, r *round.Round) bool {
+	return s.hasHeader && s.header.Round == n && s.header.Key == r.Key.ID
+}
+
+// isFirstAfter reports whether a round's result takes only a snapshot and that round's sum.
+// After a revert, that can also be a round that did not pin the snapshot.
+func (c *Course) isFirstAfter(s start, r *round.Round) bool {
+	if s.Round == 0 {
+		return c.hasDigest && c.baseOf(r) == 0 && c.checkFollows(r) == nil
+	}
+	return r.Number == s.Round || s.isBaseOf(c.baseOf(r), r) && c.checkFollows(r) == nil
 }
 
 func (c *Course) baseOf(r *round.Round) round.Number { return c.reverts.BaseOf(r.Previous, r.Number) }

@@ -4,6 +4,7 @@
 package snapshot
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -60,16 +61,19 @@ func (x *Index) Encode() []byte {
 	return b
 }
 
+// parseHeader also returns the bytes that follow.
+func parseHeader(b []byte) (h Header, rest []byte, ok bool) {
+	b, ok = bytes.CutPrefix(b, []byte(magic))
+	used, err := binary.Decode(b, binary.BigEndian, &h)
+	return h, b[used:], ok && err == nil
+}
+
 // ParseIndex decodes what Encode wrote.
 func ParseIndex(b []byte) (*Index, error) {
-	x, malformed := new(Index), errors.New("the index of the base is malformed")
-	if len(b) < len(magic) || string(b[:len(magic)]) != magic {
-		return nil, malformed
-	}
-	used, err := binary.Decode(b[len(magic):], binary.BigEndian, &x.Header)
-	b = b[len(magic)+used:]
-	if err != nil || x.Bytes < 1 || len(b) != x.Chunks()*len(round.Hash{}) {
-		return nil, malformed
+	header, b, ok := parseHeader(b)
+	x := &Index{Header: header}
+	if !ok || x.Bytes < 1 || len(b) != x.Chunks()*len(round.Hash{}) {
+		return nil, errors.New("the index of the base is malformed")
 	}
 	for ; len(b) > 0; b = b[len(round.Hash{}):] {
 		x.Hashes = append(x.Hashes, round.Hash(b))
