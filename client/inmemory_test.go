@@ -114,6 +114,8 @@ type breakableDisk struct {
 	isBroken atomic.Bool
 	// unreadable, if set, is part of the names of the files whose reads fail.
 	unreadable atomic.Pointer[string]
+	// slow is the same for writes that take four seconds.
+	slow atomic.Pointer[string]
 }
 
 func (d *breakableDisk) Get(name string, buf []byte) ([]byte, error) {
@@ -126,6 +128,9 @@ func (d *breakableDisk) Get(name string, buf []byte) ([]byte, error) {
 func (d *breakableDisk) Put(name string, data []byte) error {
 	if d.isBroken.Load() {
 		return errors.New("the disk is broken")
+	}
+	if part := d.slow.Load(); part != nil && strings.Contains(name, *part) {
+		time.Sleep(4 * time.Second)
 	}
 	return d.Store.Put(name, data)
 }

@@ -23,7 +23,7 @@ func (o *oracle) relist() (*rules.State, error) {
 
 // checkMarks checks the entries that a mark has just saved. Each must be on enough disks in a form that no
 // strike can void: as its piece, or in a sum of saved entries alone. An entry that needs no mark is checked at its
-// commit, and again if a later entry's mark passes it.
+// commit too.
 func (o *oracle) checkMarks(n round.Number) {
 	h, r := o.history(n), o.state.Rounds[n]
 	if r == nil || r.Phase != round.Open {
@@ -47,10 +47,6 @@ func (o *oracle) checkMarks(n round.Number) {
 		id := round.GroupID{Round: n, Group: group}
 		saved := o.state.Saved(id)
 		entries, _ := o.state.ReceiptsOf(id)
-		marked := saved
-		for marked > 0 && !entries[marked-1].NeedsMark {
-			marked--
-		}
 		for index, u := range h.groups[group] {
 			if u.isSaved && index >= saved {
 				o.w.violate("pending again: %s in round %d", u.header.Bank, n)
@@ -58,7 +54,7 @@ func (o *oracle) checkMarks(n round.Number) {
 			isNew := !entries[index].NeedsMark && u.checkedAt != entries[index].Revision
 			u.checkedAt = entries[index].Revision
 			for shard, p := range u.pieces {
-				if !isNew && (u.isSaved || index >= marked) {
+				if !isNew && (u.isSaved || index >= saved) {
 					break
 				}
 				holders := slices.DeleteFunc(slices.Clone(nodes), func(node round.NodeName) bool {

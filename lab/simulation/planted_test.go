@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	_ "embed"
 	"flag"
 	"fmt"
@@ -171,8 +172,10 @@ func mayShow(s Scenario, bugs string) bool {
 
 // TestFingerprintStopsMiscounts has every replica miscount a bank of weight 1
 // among 2^32, or its whole group, in the same way, so that they all agree on the wrong sum.
+// It plays each seed with the third copies pushed, and with a sum as the third copy.
 func TestFingerprintStopsMiscounts(t *testing.T) {
 	const noSums = "has it from 0|has yet to add up its banks' updates"
+	const noMark = "closes once|needs"
 	for _, c := range []struct{ bugs, verdict, why string }{
 		{"none", "", ""},
 		{"folded twice", "no progress", noSums},
@@ -188,11 +191,19 @@ func TestFingerprintStopsMiscounts(t *testing.T) {
 	} {
 		t.Run(c.bugs, func(t *testing.T) {
 			plant(t, c.bugs)
-			for seed := range uint64(4) {
+			for run := range uint64(8) {
+				seed, isBySums, c := run/2, run%2 == 1, c
 				s := NewScenario(seed)
 				s.Faults, s.Handicap, s.MishapRate, s.Mischief, s.DoubleLoss = nil, nil, 0, 0, false
 				s.Weights, s.Settings.Quorum, s.Miscounts = []uint64{1, 1 << 31, 1<<31 - 1}, 3, c.bugs != "none"
-				s.Settings.Deadline, s.PushBytes = time.Second, 0 // A miscounted sum must not be the third copy.
+				s.Settings.Deadline, s.PushBytes = time.Second, 0
+				// The oracle knows only true sums, so it objects to a mark or a statement that rests on a miscounted one.
+				if isBySums {
+					s.PushBytes = -1
+				}
+				if isBySums && strings.Contains(c.bugs, "folded") {
+					c.verdict, c.why = "no progress", cmp.Or(strings.Replace(c.why, noSums, noMark, 1), "will not publish: the fingerprint")
+				}
 				if strings.HasPrefix(c.bugs, "group") {
 					// The light bank is all of group 1.
 					s.Nodes, s.Settings.GroupBanks, s.Weights = 6, 1, []uint64{1 << 31, 1, 1<<31 - 1}

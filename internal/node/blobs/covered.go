@@ -3,12 +3,10 @@ package blobs
 import (
 	"errors"
 	"maps"
-	"slices"
 
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/node/store"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
-	"github.com/sealedsum/sealedsum/internal/shared/residue"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -75,10 +73,9 @@ func (s *Store) newlyCovered(
 		}
 		covered := list{id.Group, sum.Receipts, sum.Entries}
 		if _, isKnown := matches[covered]; !isKnown {
-			matches[covered] = namesPiecesOf(r, sum, receipts[:sum.Receipts]) &&
-				addsUp(state, id.GroupID, sum, receipts[:sum.Receipts])
+			matches[covered] = namesPiecesOf(r, sum, receipts[:sum.Receipts])
 		}
-		if !matches[covered] {
+		if !matches[covered] || !s.addsUp(state, id, sum) {
 			continue
 		}
 		sums[id] = sum
@@ -109,23 +106,4 @@ func namesPiecesOf(r *round.Round, sum record.PartialSum, receipts []*record.Rec
 		}
 	}
 	return sum.Entries == record.HashEntries(record.ConditionsOf(r), record.EntriesOf(receipts))
-}
-
-// addsUp is the check of a publication, made before the pieces go: every shard has an agreed sum of the same
-// receipts as this one, and their fingerprints add up to those of the receipts.
-func addsUp(state *rules.State, group round.GroupID, sum record.PartialSum, receipts []*record.Receipt) bool {
-	r := state.Rounds[group.Round]
-	var summed, receipted residue.Fingerprint
-	for shard := range r.Shards() {
-		agreed := state.AgreedSums(round.GroupShard{GroupID: group, Shard: shard}, sum.Receipts)
-		i := slices.IndexFunc(agreed, func(other record.PartialSum) bool { return other.Entries == sum.Entries })
-		if i < 0 {
-			return false
-		}
-		summed = r.Params.AddScaled(summed, agreed[i].Fingerprint, 1)
-	}
-	for _, receipt := range receipts {
-		receipted = r.Params.AddScaled(receipted, receipt.Fingerprint, receipt.Weight)
-	}
-	return summed == receipted
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -17,6 +18,8 @@ type partials struct {
 	changed chan struct{}
 	// stored has a channel for each shard that somebody waits for, which its next sum closes.
 	stored map[Shard]chan struct{}
+	// checked has each group's last two answers from [rules.State.CheckedSums] that were not nil.
+	checked map[round.GroupID][2][]record.PartialSum
 }
 
 func partialFile(id round.GroupShard, sum record.PartialSum) File {
@@ -82,7 +85,32 @@ func (p *partials) forget(match func(round.Number) bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	maps.DeleteFunc(p.own, func(id round.GroupShard, _ []record.PartialSum) bool { return match(id.Round) })
+	maps.DeleteFunc(p.checked, func(id round.GroupID, _ [2][]record.PartialSum) bool { return match(id.Round) })
 	maps.DeleteFunc(p.stored, func(id Shard, _ chan struct{}) bool { return match(id.Round) })
+}
+
+// addsUp reports whether a sum's fingerprint is known to be right. That takes a look at every shard, so the answer is
+// kept for the others.
+func (s *Store) addsUp(state *rules.State, id round.GroupShard, sum record.PartialSum) bool {
+	isAmong := func(sums []record.PartialSum) bool { return id.Shard < len(sums) && sums[id.Shard] == sum }
+	p := &s.partials
+	p.mu.Lock()
+	known := p.checked[id.GroupID]
+	p.mu.Unlock()
+	if slices.ContainsFunc(known[:], isAmong) {
+		return true
+	}
+	sums, _ := state.CheckedSums(id.GroupID, sum.Receipts)
+	if !isAmong(sums) {
+		return false
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.checked == nil {
+		p.checked = map[round.GroupID][2][]record.PartialSum{}
+	}
+	p.checked[id.GroupID] = [2][]record.PartialSum{sums, known[0]}
+	return true
 }
 
 // Partial returns the newest partial sum of a shard that is durable here. If there

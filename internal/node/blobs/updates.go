@@ -2,6 +2,7 @@ package blobs
 
 import (
 	"slices"
+	"sync"
 
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
@@ -11,23 +12,37 @@ import (
 // This file says what of an update would be left if this were the only disk.
 
 // FileOfUpdates names a piece or a sum, if this disk has one shard of the updates with some indexes among their
-// group's receipts. Otherwise it is zero. A strike could void a sum with a pending entry, so that counts only for
-// an entry that waits for a mark, which will save the whole sum.
+// group's receipts, and of every saved one before them. Otherwise it is zero. A round publishes with all of those or
+// not at all, so an update is no safer than they are.
+//
+// A strike could void a sum with a pending entry, so that counts only for an entry that waits for a mark, which will
+// save the whole sum.
 func (s *Store) FileOfUpdates(state *rules.State, id round.GroupShard, indexes ...int) (f File) {
 	receipts, _ := state.ReceiptsOf(id.GroupID)
 	saved := state.Saved(id.GroupID)
-	newest, newestSaved := s.agreedSum(state, id, len(receipts)), s.agreedSum(state, id, saved)
+	newest := sync.OnceValue(func() record.PartialSum { return s.checkedSum(state, id, len(receipts)) })
+	newestSaved := s.checkedSum(state, id, saved)
+	inSums := newestSaved.Receipts
 	for _, index := range indexes {
-		sum := newestSaved
-		if index >= saved && index < len(receipts) && receipts[index].NeedsMark {
-			sum = newest
+		if index >= len(receipts) {
+			return File{}
 		}
+		sum := newestSaved
+		if index >= saved && receipts[index].NeedsMark {
+			sum = newest()
+		}
+		inSums = max(inSums, sum.Receipts)
 		switch {
-		case index < len(receipts) && s.Holds(pieceFile(id, receipts[index])):
+		case s.Holds(pieceFile(id, receipts[index])):
 			f = pieceFile(id, receipts[index])
 		case index < sum.Receipts:
 			f = partialFile(id, sum)
 		default:
+			return File{}
+		}
+	}
+	for _, receipt := range receipts[inSums:max(inSums, min(slices.Max(indexes), saved))] {
+		if !s.Holds(pieceFile(id, receipt)) {
 			return File{}
 		}
 	}
@@ -37,7 +52,9 @@ func (s *Store) FileOfUpdates(state *rules.State, id round.GroupShard, indexes .
 // HeldPrefix is how many of a group's first updates this disk has of one shard.
 func (s *Store) HeldPrefix(state *rules.State, id round.GroupShard) int {
 	receipts, _ := state.ReceiptsOf(id.GroupID)
-	return s.PiecesEnd(state, id, s.agreedSum(state, id, len(receipts)).Receipts)
+	// Its sum is checked only with those of the other shards, and this disk is not to blame if they are late.
+	sum := s.agreedSum(state, id, len(receipts), func(record.PartialSum) bool { return true })
+	return s.PiecesEnd(state, id, sum.Receipts)
 }
 
 // PiecesEnd is the first index from from on whose piece this disk lacks.
@@ -57,12 +74,19 @@ func pieceFile(id round.GroupShard, receipt *record.Receipt) File {
 	return Shard{id.Round, id.Shard}.Piece(receipt.Pieces[id.Shard])
 }
 
+// checkedSum is agreedSum for those whose fingerprint is right. No round publishes with any other.
+func (s *Store) checkedSum(state *rules.State, id round.GroupShard, most int) record.PartialSum {
+	return s.agreedSum(state, id, most, func(sum record.PartialSum) bool { return s.addsUp(state, id, sum) })
+}
+
 // agreedSum is this disk's newest sum of at most so many entries that two nodes have signed. No node would take up
 // any other after a restart.
-func (s *Store) agreedSum(state *rules.State, id round.GroupShard, most int) (newest record.PartialSum) {
+func (s *Store) agreedSum(
+	state *rules.State, id round.GroupShard, most int, counts func(record.PartialSum) bool,
+) (newest record.PartialSum) {
 	for _, sum := range slices.Backward(s.partials.list(id)) {
 		isNewer := sum.Receipts > newest.Receipts && sum.Receipts <= most
-		if isNewer && s.Holds(partialFile(id, sum)) && state.IsAgreed(id, sum) {
+		if isNewer && s.Holds(partialFile(id, sum)) && state.IsAgreed(id, sum) && counts(sum) {
 			newest = sum
 		}
 	}

@@ -83,7 +83,7 @@ func (s *State) SaveAndCheckpoint(id round.GroupID) *Change {
 	return c
 }
 
-// Save moves a group's mark to so many entries, if the reported sums and some nodes' words put them on enough disks.
+// Save moves a group's mark to so many entries, if the checked sums and some nodes' words put them on enough disks.
 // The words were given when the round had so many strikes.
 //
 // The mark never stops short of a checkpoint. A disk may have entries only in that sum, and nothing can be taken out
@@ -95,18 +95,47 @@ func (s *State) Save(id round.GroupID, strikes, entries int, words []Word) *Chan
 		return nil
 	}
 	outlook := s.Outlook(r)
-	for shard := range r.Shards() {
-		holders := s.holdersOfAgreed(round.GroupShard{GroupID: id, Shard: shard}, entries)
-		for _, word := range words {
-			if s.IsSameRun(word.Node, word.Incarnation) && slices.Contains(word.Shards, shard) {
-				holders = append(holders, word.Node)
+	areSafe := func(holdersOfSum func(round.GroupShard) []round.NodeName) bool {
+		for shard := range r.Shards() {
+			holders := holdersOfSum(round.GroupShard{GroupID: id, Shard: shard})
+			for _, word := range words {
+				if s.IsSameRun(word.Node, word.Incarnation) && slices.Contains(word.Shards, shard) {
+					holders = append(holders, word.Node)
+				}
+			}
+			if !custody.Of(outlook, holders...).AreSafe() {
+				return false
 			}
 		}
-		if !custody.Of(outlook, holders...).AreSafe() {
+		return true
+	}
+	// This is asked after every report, so the fingerprints are added up only once there are enough disks.
+	if !areSafe(func(shard round.GroupShard) []round.NodeName { return s.holdersOfAgreed(shard, entries) }) {
+		return nil
+	}
+	sums, _ := s.CheckedSums(id, entries)
+	if !areSafe(func(shard round.GroupShard) []round.NodeName {
+		if sums == nil {
 			return nil
 		}
+		return s.holdersOf(shard, sums[shard.Shard])
+	}) {
+		return nil
 	}
 	return &Change{Save: g.receipts[entries-1]}
+}
+
+// HasMiscountedSums reports whether a round's pending entries wait for a sum that is agreed, and wrong.
+func (s *State) HasMiscountedSums(r *round.Round) bool {
+	for group := range r.Groups {
+		id := round.GroupID{Round: r.Number, Group: group}
+		if due := s.groups[id].Checkpoint; due > s.Saved(id) {
+			if _, areWrong := s.CheckedSums(id, due); areWrong {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // Awaited names the replicas for which a mark or the publication waits, in shards that others have reported.

@@ -59,7 +59,7 @@ func (f *federation) sumInGroups(command string, args []string) string {
 			return fmt.Sprint("unknown, agreed ", f.view().IsCheckpointAgreed(group))
 		}
 		return fmt.Sprint(due, " agreed ", f.IsCheckpointAgreed(group))
-	case "sum": // GROUP RECEIPTS SIGNER, and any of: different, first-shard
+	case "sum": // GROUP RECEIPTS SIGNER, and any of: different, first-shard, miscounted
 		return f.apply(f.reportPartials(group, atoi(args[1]), args[2], args[3:]))
 	case "sum-again": // GROUP RECEIPTS NODE: it writes its report a second time, which no honest node does
 		g, _ := f.Group(group)
@@ -117,6 +117,14 @@ func (f *federation) reportPartials(
 		sum := record.PartialSum{Shard: shard, Receipts: receipts, Hash: round.Hash{byte(receipts), byte(shard)}}
 		if slices.Contains(flags, "different") {
 			sum.Hash[2]++
+		}
+		params := f.Rounds[group.Round].Params
+		entries, _ := f.ReceiptsOf(group)
+		for _, e := range entries[:min(receipts, len(entries))] {
+			sum.Fingerprint = params.AddScaled(sum.Fingerprint, fingerprintOf(e.Bank, shard), e.Weight)
+		}
+		if slices.Contains(flags, "miscounted") && shard == 0 {
+			sum.Fingerprint = params.AddScaled(sum.Fingerprint, fingerprintOf("x", shard), 1)
 		}
 		if shard == 0 || !slices.Contains(flags, "first-shard") {
 			sums = append(sums, sum)
