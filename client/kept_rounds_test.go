@@ -50,7 +50,7 @@ func TestEveryRetainedRoundCanBeRebuilt(t *testing.T) {
 				w.train()
 				steps := []func() string{
 					w.train, w.train, w.train, w.goBackAtRandom, w.goBackAtRandom, w.pinOne, w.unpinOne, w.changeRetention,
-					w.drainAKeeper, w.loseDisks, w.rotSnapshots,
+					w.drainAKeeper, w.loseDisks, w.rotSnapshots, w.goBackInAHurry,
 				}
 				for range 14 {
 					w.Log(steps[w.dice.IntN(len(steps))]())
@@ -93,6 +93,20 @@ func (w *keeping) goBackAtRandom() string {
 	}
 	w.goBack(w.results[n], 0, 1, 2)
 	return fmt.Sprint("reverted to round ", n)
+}
+
+// goBackInAHurry gives the keepers no time between the rounds, the revert and the death of two of them.
+func (w *keeping) goBackInAHurry() string {
+	w.train()
+	n := anyOf(w.dice, w.owed())
+	must.Get(operate.Order(w.Context(), w.operator, policy.Instruction{Revert: n}))
+	names := w.keepers()[:2]
+	w.stop(string(names[0]), string(names[1]))
+	must.Do(os.RemoveAll(w.stateOf(0, "")))
+	w.goBack(w.results[n], 0, 1, 2)
+	w.start(string(names[0]))
+	w.start(string(names[1]))
+	return fmt.Sprint("trained, reverted to round ", n, ", and stopped ", names)
 }
 
 func (w *keeping) pinOne() string {
@@ -191,6 +205,24 @@ func (w *keeping) checkRebuilds() {
 			w.Fatalf("a new bank does not get round %d of %v: %v", n, recorded, cmp.Or(err, fmt.Errorf("other values")))
 		}
 	}
+}
+
+func TestTheBaseOutlivesItsPin(t *testing.T) {
+	inTraining(t, specOfDifferences(3, 0), func(w *training) {
+		w.round(1, 0, 1, 2)
+		good := w.round(2, 0, 1, 2)
+		for n := uint64(3); n <= 10; n++ {
+			w.round(n, 0, 1, 2)
+			time.Sleep(5 * time.Second)
+			if n == 3 {
+				w.pin(2)
+			}
+		}
+		must.Do(w.revert(2))
+		must.Get(operate.Order(w.Context(), w.operator, policy.Instruction{Unpin: 2}))
+		time.Sleep(time.Minute)
+		w.goBack(good, 0, 1, 2)
+	})
 }
 
 func TestTheRoundsBetweenTwoSnapshotsExpireTogether(t *testing.T) {

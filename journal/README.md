@@ -32,6 +32,7 @@ Entries are not updated when later work changes a figure or [a word](places.md#o
 | [planted-authorities](planted-authorities.md) | why a certificate names all the authorities, and how a state folder's are verified |
 | [own-ca-and-hsm](own-ca-and-hsm.md) | a signing command in place of a library, why kits do not trust the root, and new authorities as letters |
 | [revert](revert.md) | how a bad round is undone, pinned rounds, declines and notes |
+| [what-must-be-kept](what-must-be-kept.md) | one rule for the snapshots and rounds that a model of differences needs |
 | [two-operators](two-operators.md) | which orders take two, and how the second signature travels |
 | [every-zone](every-zone.md) | how each shard gets back into as many zones as work |
 | [fault-model](fault-model.md) | which faults the promises cover, and why five nodes are the default |

@@ -37,7 +37,9 @@ A step cannot be subtracted exactly, and the keepers had only their newest snaps
 | A pin stops the renewal of the snapshot | Every later round would be kept for ever, and a newcomer would replay them all |
 | **Keepers keep the oldest and the newest replaced snapshot whose rounds are retained, and any that a pin names** | Chosen. It costs up to two more snapshots on three nodes, and no traffic |
 
-No round expires while the newest snapshot is one of a discarded round. A backup then takes the older one.
+That choice lost models, and [one rule](what-must-be-kept.md) has since replaced it.
+
+No round expired while the newest snapshot was one of a discarded round. A backup then takes the older one.
 
 A pin first named its snapshot by the round that had pinned it. That was wrong: the first round after a revert pins the same bytes again, under its own number. A pin now has the snapshot's tag.
 A tester, which is a model, found that one operator could then spoil a pin by pinning the round first with no snapshot. So a round may have several pins.
@@ -92,6 +94,5 @@ The first runs found two faults, both in a restore.
 
 ## What is open
 
-- A replaced snapshot that no pin names is not scrubbed or copied to new keepers. The status says nothing if every copy of a pinned one is lost, though `backup` warns of it.
 - There is no revert to the initial weights. Round 0 is no result that a bank can fetch.
 - The campaigns give no revert, and in the simulations only a lying operator does, now and then. So it has met few of their random faults.

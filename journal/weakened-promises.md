@@ -86,7 +86,7 @@ Most changed rows only cite another page. These six say something else, and §S5
 | T4 | copies in different sites | The changelog had left out the exceptions |
 | T5 | a bank with another base | Both hold. `fetch` names it at every bank, from the manifest. Only an operator's status does |
 | T6 | clipping of moves | A move is clipped if the bank asks for that, and in [one other case](#exceptions-for-differences) |
-| T7 | old rounds of a model of differences | Open. A bank with no state cannot fetch a retained round from before the snapshot |
+| T7 | old rounds of a model of differences | Fixed, as [bug 610](bugs/610-a-retained-round-of-differences-cannot-be-fetched.md) |
 | T8 | room for a large fetch | The figure now stands once |
 | T9 | a bank's memory | The changelog is about the commands and averaged models. The guides have the exceptions |
 | T10, T11 | the ninth upload, and `forbidden` | Made true for an outage of the holders: [bug 146](bugs/146-uploads-used-up.md). The protocol's table had left the case out |

@@ -1,13 +1,17 @@
 # Bug 589: An older snapshot of a model of differences does not get back to three copies
 
-Status: open.
+Status: fixed.
 
 The check of the promises saw it at ed4ec82b, in the case `no-disk-is-safe-to-take-while-it-has-the-only-sound-snapshot`, with `CASE_SEED=95931`.
 One of three nodes found its snapshot damaged just as a newer one came. It took the newer one, and a minute later it still lacked the older, which the other two kept for a revert.
+An independent reviewer then replaced three disks in turn, and a revert that had been possible was refused as `expired`.
 
-That is [by design](../revert.md): a replaced snapshot that no pin names is not scrubbed or copied. But §S5 and the guarantees say that everything which is kept gets back to three copies.
-The newest snapshot and pinned ones do, so the model is not at risk. If every copy of an older one is lost, `round revert` cannot go back as far.
+**The cause.** A replaced snapshot was scrubbed, copied and handed over only if a pin named it. This file used to say that the model was not at risk. It was, after a revert ([608](608-drains-after-a-revert-delete-the-model.md)).
 
-**The remedy** is to pin a round that you may want to go back to.
+**The fix.** Keepers scrub, mend and copy every snapshot that [one rule](../what-must-be-kept.md) names. A node tells the others which chunks of each it lacks. No disk is called safe, and no drain ends, while a keeper lacks a chunk that another node has.
+A damaged snapshot that is replaced is now kept and mended too. If every copy is lost, the status names the rounds.
 
-Expected to fail: `TestAnOlderSnapshotGetsBackToThreeCopies`, in `client`.
+**The tests.** `TestAnOlderSnapshotGetsBackToThreeCopies` was expected to fail, and passes. `TestNoDiskIsSafeWhileAnOlderSnapshotLacksACopy`, `TestTheStatusNamesRoundsThatNoSnapshotLeadsTo` and `TestEveryRetainedRoundCanBeRebuilt` are new.
+The case of the promise check looks at every snapshot again.
+
+**The cost.** A keeper reads one chunk of each snapshot every 2 s, where it read one in all. A new keeper copies about three snapshots, and not one.
