@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"errors"
 	"os"
 	"strings"
 	"sync/atomic"
@@ -24,8 +25,11 @@ func TestAReceiptFromTheOnlyTwoNodesThatWorkOutlivesTheirDisks(t *testing.T) {
 		w.destroy(nodeName(0), nodeName(1))
 		must.Do(os.RemoveAll(w.stateOf(1, "")))
 		w.start(nodeName(2))
-		w.submit(1, 0, 2)
-		if _, err := w.bank(0).Fetch(w.Context(), 1, wait); err != nil {
+		err := errors.Join(w.submitWithin(wait, 0), w.submitWithin(wait, 2)) // Neither gets a receipt behind a lost update.
+		if err == nil {
+			_, err = w.bank(0).Fetch(w.Context(), 1, wait)
+		}
+		if err != nil {
 			if why := must.Get(w.operator.Status(w.Context())).Why; !strings.Contains(why, bankName(1)) {
 				w.Fatalf("%v, and the status says: %s", err, why)
 			}

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -152,14 +153,25 @@ func TestEveryDiskIsWipedInTurn(t *testing.T) {
 }
 
 func TestAWaitingBankSendsAgainWhatEveryDiskHasLost(t *testing.T) {
-	inMemory(t, specOf(3, 3, 0), func(w *world) {
-		w.submit(1, 0)
-		for i := range 3 {
-			w.wipe(nodeName(i))
-		}
-		w.submit(1, 1, 2)
-		w.expect(1, 0, 1, 2)
-	})
+	for name, pushBytes := range map[string]int64{"pushed": 0, "summed": -1} {
+		t.Run(name, func(t *testing.T) {
+			inMemory(t, specOf(3, 3, 0), func(w *world) {
+				w.submit(1, 0)
+				w.pushBytes = pushBytes
+				for i := range 3 {
+					w.wipe(nodeName(i))
+				}
+				w.expectNotYetSafe(1) // Its round cannot publish as things stand.
+				var others sync.WaitGroup
+				others.Go(func() {
+					w.submit(1, 2)
+					w.expectRefusal("promise 7", "a repeat", w.submitWithin(wait, 1), client.ErrDuplicate, "has a receipt")
+				})
+				defer others.Wait()
+				w.expect(1, 0, 1, 2)
+			})
+		})
+	}
 }
 
 func TestOneFastClockAloneClosesNoRound(t *testing.T) {

@@ -15,5 +15,7 @@ Earlier entries that are pending are left out, since they can be struck out, and
 **The test.** `TestAReceiptOutlivesTwoDisksThoughAnEarlierUpdateHadLostOne`.
 
 **The cost.** A statement looks up, in memory, each piece since the last sum. After a replica is replaced or emptied, the next receipt waits for one checkpoint.
+If an update with a receipt is lost on all three disks, later banks get no receipt until its bank has sent it again. They used to get one for a round that could not publish.
+`TestAWaitingBankSendsAgainWhatEveryDiskHasLost` and the test of bug 310 relied on that. In the first, the bank now waits while the others submit, with pushed copies and with sums.
 
 **What is left.** With several groups, a replica speaks only for its own group. An update of another group that has lost one disk can still lose the other two, which is three lost disks within seconds.
