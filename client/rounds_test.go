@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -162,12 +161,8 @@ func TestAWaitingBankSendsAgainWhatEveryDiskHasLost(t *testing.T) {
 					w.wipe(nodeName(i))
 				}
 				w.expectNotYetSafe(1) // Its round cannot publish as things stand.
-				var others sync.WaitGroup
-				others.Go(func() {
-					w.submit(1, 2)
-					w.expectRefusal("promise 7", "a repeat", w.submitWithin(wait, 1), client.ErrDuplicate, "has a receipt")
-				})
-				defer others.Wait()
+				w.expectNotYetSafe(2)
+				w.within(wait, "the close", func(s *rules.State) bool { return s.Rounds[1].Phase == round.Closed })
 				w.expect(1, 0, 1, 2)
 			})
 		})

@@ -220,7 +220,7 @@ func haveBanksSubmitAgain(w *world) {
 		w.must(os.RemoveAll(filepath.Join(node.DataDir, "store/rounds/3")))
 	}
 	w.must(w.cluster.Launch())
-	w.submit(3, 2, 3)
+	w.enterBehindALoss(3, 2, 3)
 	w.poll("the alert's metric is up", func() bool {
 		return slices.ContainsFunc(w.cluster.Nodes(), func(n devcluster.Node) bool {
 			return w.metric(n.Name, "sealedsum_lacking_pieces") > 0

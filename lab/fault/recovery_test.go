@@ -1,9 +1,11 @@
 package fault_test
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -455,6 +457,24 @@ func TestNodeWhoseDiskHangsPassesResultsOn(t *testing.T) {
 	}
 }
 
+// enterBehindALoss has the last banks enter a round that cannot publish as things stand. None may get a receipt.
+func (w *world) enterBehindALoss(n uint64, banks ...int) {
+	ctx, giveUp := context.WithCancel(w.ctx)
+	var all sync.WaitGroup
+	defer all.Wait()
+	defer giveUp()
+	for _, bank := range banks {
+		all.Go(func() {
+			if w.trySubmit(ctx, n, bank) == nil {
+				w.Errorf("promise 11: bank %d has a receipt, although an update before its own is lost", bank)
+			}
+		})
+	}
+	w.until("the round has closed, and the loss shows", func(s *api.Status) bool {
+		return s.Phase == round.Closed && strings.Contains(s.Why, "every copy is gone")
+	})
+}
+
 func TestEveryCopyOfAPieceIsGone(t *testing.T) {
 	if testing.Short() {
 		t.Skip("long: run 'make test-long'")
@@ -482,7 +502,7 @@ func TestEveryCopyOfAPieceIsGone(t *testing.T) {
 			restart := w.apply(workload.Kill)
 			w.apply(workload.Bitrot)
 			restart()
-			w.submit(1, 1, 2, 3)
+			w.enterBehindALoss(1, 1, 2, 3)
 			w.until("the status names the loss", func(s *api.Status) bool {
 				return s.Phase == round.Closed && strings.Contains(s.Why, "bank-0001") &&
 					strings.Contains(s.Why, "every copy is gone")

@@ -1,7 +1,9 @@
 """What a bank does once the cluster has lost something that the bank has seen."""
 
 import shutil
-from contextlib import suppress
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import numpy as np
@@ -54,21 +56,24 @@ def test_a_loop_shows_the_nodes_that_their_ledger_has_gone_back(tmp_path: Path) 
         eventually(lambda: any("lost writes" in (node / "log").read_text() for node in nodes))
 
 
-def close_round_without_first_banks_pieces(cluster: sealedsum.LocalCluster) -> sealedsum.Bank:
+@contextmanager
+def round_closed_without_first_banks_pieces(cluster: sealedsum.LocalCluster) -> Iterator[sealedsum.Bank]:
     first, second = cluster.banks()
     first.submit(MODEL, round=1, after=0, weight=1, wait=PATIENCE_S)
     with stopped(cluster):
         for folder in ("pieces", "partials"):
             for path in cluster.dir.glob(f"nodes/*/data/store/rounds/*/{folder}"):
                 shutil.rmtree(path)
-    second.submit(MODEL, round=1, after=0, weight=1, wait=PATIENCE_S)
-    eventually(lambda: first.status().closed_round == 1)
-    return first
+    with ThreadPoolExecutor() as pool:
+        receipt = pool.submit(second.submit, MODEL, round=1, after=0, weight=1, wait=PATIENCE_S)
+        eventually(lambda: first.status().closed_round == 1)
+        assert not receipt.done(), "a bank has its receipt for a round that cannot publish as things stand"
+        yield first
+        receipt.result()
 
 
 def test_a_bank_that_waits_in_short_calls_sends_its_lost_pieces_again() -> None:
-    with sealedsum.local_cluster(MODEL, banks=2) as cluster:
-        bank = close_round_without_first_banks_pieces(cluster)
+    with sealedsum.local_cluster(MODEL, banks=2) as cluster, round_closed_without_first_banks_pieces(cluster) as bank:
 
         def has_published() -> bool:
             with suppress(sealedsum.NotPublished):
@@ -79,7 +84,6 @@ def test_a_bank_that_waits_in_short_calls_sends_its_lost_pieces_again() -> None:
 
 
 def test_a_loop_that_has_started_again_sends_its_lost_pieces_again() -> None:
-    with sealedsum.local_cluster(MODEL, banks=2) as cluster:
-        bank = close_round_without_first_banks_pieces(cluster)
+    with sealedsum.local_cluster(MODEL, banks=2) as cluster, round_closed_without_first_banks_pieces(cluster) as bank:
         assert isinstance(Rounds(bank).submit(Update(MODEL, 1, base=0), Deadline(PATIENCE_S)), LeftOut)
         assert len(bank.fetch(1).manifest.banks) == 2

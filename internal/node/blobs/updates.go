@@ -12,41 +12,51 @@ import (
 // This file says what of an update would be left if this were the only disk.
 
 // FileOfUpdates names a piece or a sum, if this disk has one shard of the updates with some indexes among their
-// group's receipts, and of every saved one before them. Otherwise it is zero. A round publishes with all of those or
-// not at all, so an update is no safer than they are.
-//
-// A strike could void a sum with a pending entry, so that counts only for an entry that waits for a mark, which will
-// save the whole sum.
-func (s *Store) FileOfUpdates(state *rules.State, id round.GroupShard, indexes ...int) (f File) {
-	receipts, _ := state.ReceiptsOf(id.GroupID)
-	saved := state.Saved(id.GroupID)
-	newest := sync.OnceValue(func() record.PartialSum { return s.checkedSum(state, id, len(receipts)) })
-	newestSaved := s.checkedSum(state, id, saved)
-	inSums := newestSaved.Receipts
-	for _, index := range indexes {
-		if index >= len(receipts) {
-			return File{}
-		}
-		sum := newestSaved
-		if index >= saved && receipts[index].NeedsMark {
-			sum = newest()
-		}
-		inSums = max(inSums, sum.Receipts)
-		switch {
-		case s.Holds(pieceFile(id, receipts[index])):
-			f = pieceFile(id, receipts[index])
-		case index < sum.Receipts:
-			f = partialFile(id, sum)
-		default:
-			return File{}
-		}
+// group's receipts. Otherwise it is zero.
+func (s *Store) FileOfUpdates(state *rules.State, id round.GroupShard, indexes ...int) File {
+	f, _ := s.fileOfUpdates(state, id, indexes)
+	return f
+}
+
+// FileForReceipts is FileOfUpdates, if the disk also has every saved update before those. A round publishes with all
+// of them or not at all, so a receipt is no safer than they are.
+func (s *Store) FileForReceipts(state *rules.State, id round.GroupShard, indexes ...int) File {
+	f, inSums := s.fileOfUpdates(state, id, indexes)
+	if f == (File{}) {
+		return f
 	}
-	for _, receipt := range receipts[inSums:max(inSums, min(slices.Max(indexes), saved))] {
+	receipts, _ := state.ReceiptsOf(id.GroupID)
+	for _, receipt := range receipts[inSums:max(inSums, min(slices.Max(indexes), state.Saved(id.GroupID)))] {
 		if !s.Holds(pieceFile(id, receipt)) {
 			return File{}
 		}
 	}
 	return f
+}
+
+// fileOfUpdates also says how many of the first updates are in a sum that counts. A strike could void a sum with a
+// pending entry, so that counts only for an entry that waits for a mark, which will save the whole sum.
+func (s *Store) fileOfUpdates(state *rules.State, id round.GroupShard, indexes []int) (f File, inSums int) {
+	receipts, _ := state.ReceiptsOf(id.GroupID)
+	saved := state.Saved(id.GroupID)
+	newest := sync.OnceValue(func() record.PartialSum { return s.checkedSum(state, id, len(receipts)) })
+	newestSaved := s.checkedSum(state, id, saved)
+	for _, index := range indexes {
+		sum := newestSaved
+		if index >= saved && index < len(receipts) && receipts[index].NeedsMark {
+			sum = newest()
+		}
+		inSums = max(inSums, sum.Receipts)
+		switch {
+		case index < len(receipts) && s.Holds(pieceFile(id, receipts[index])):
+			f = pieceFile(id, receipts[index])
+		case index < sum.Receipts:
+			f = partialFile(id, sum)
+		default:
+			return File{}, 0
+		}
+	}
+	return f, inSums
 }
 
 // HeldPrefix is how many of a group's first updates this disk has of one shard.

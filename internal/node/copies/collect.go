@@ -42,7 +42,8 @@ func (s *Service) Collect(ctx context.Context, n round.Number, q api.CopiesQuest
 	}
 	began := time.Now()
 	copies := s.askReplicas(ctx, n, q)
-	if entry := s.pendingEntry(n, q.Bank); entry != nil && copies.AreEnough() {
+	// Behind a lost piece no replica signs for a receipt. The entry can still be saved, so that the round closes.
+	if entry := s.pendingEntry(n, q.Bank); entry != nil && (copies.AreEnough() || s.lacksSavedPiece(n)) {
 		s.saveByPieces(ctx, entry)
 	}
 	if copies.AreEnough() && time.Since(began) > timing.SlowRetry {
@@ -50,6 +51,14 @@ func (s *Service) Collect(ctx context.Context, n round.Number, q api.CopiesQuest
 	}
 	copies.IsPending = s.pendingEntry(n, q.Bank) != nil
 	return copies, nil
+}
+
+// lacksSavedPiece reports whether this node can get a piece of a saved entry from nowhere.
+func (s *Service) lacksSavedPiece(n round.Number) bool {
+	state, _ := s.View.State()
+	return slices.ContainsFunc(s.Fold.Lacks(state), func(lack api.Lack) bool {
+		return lack.Round == n && s.pendingEntry(n, lack.Bank) == nil
+	})
 }
 
 // pendingEntry returns a bank's entry if the view has it as pending, and otherwise nil.

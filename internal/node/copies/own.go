@@ -61,7 +61,7 @@ func (s *Service) awaitOwn(ctx context.Context, n round.Number, asked []api.Copi
 		// Without indexes, an entry is on its way to this view.
 		if group, indexes := placesOf(state, r, asked); indexes != nil {
 			if !slices.ContainsFunc(r.GroupShardsOf(s.View.Self.Name), func(id round.GroupShard) bool {
-				return id.GroupID == group && s.Blobs.FileOfUpdates(state, id, indexes...) == blobs.File{}
+				return id.GroupID == group && s.fileOf(state, id, asked, indexes) == blobs.File{}
 			}) {
 				return
 			}
@@ -71,7 +71,18 @@ func (s *Service) awaitOwn(ctx context.Context, n round.Number, asked []api.Copi
 	}
 }
 
-// askForSum marks a checkpoint for a saved entry that this replica lacks, because it is new or has lost a piece.
+// fileOf asks more of the disk if a bank can take its receipt on the answer, which needs the bank's challenge.
+// A question for a mark or a strike has none, and is only about the updates that it names.
+func (s *Service) fileOf(
+	state *rules.State, id round.GroupShard, asked []api.CopiesQuestion, indexes []int,
+) blobs.File {
+	if slices.ContainsFunc(asked, func(q api.CopiesQuestion) bool { return q.Challenge != round.Nonce{} }) {
+		return s.Blobs.FileForReceipts(state, id, indexes...)
+	}
+	return s.Blobs.FileOfUpdates(state, id, indexes...)
+}
+
+// askForSum marks a checkpoint for saved entries that this replica lacks, because it is new or has lost a piece.
 // A pending entry gets its checkpoint anyway, and a huge round's pieces are fetched.
 func (s *Service) askForSum(ctx context.Context, id round.GroupID, index int) {
 	_, _ = s.View.Attempt(ctx, "mark a checkpoint", func(state *rules.State) (*rules.Change, error) {
@@ -151,7 +162,7 @@ func (s *Service) look(
 		if r.IsPublished() && s.Blobs.HoldsResult(r, shard) {
 			f = blobs.Shard{Round: n, Index: shard}.Result(r.Results[shard].Sum)
 		} else if indexes != nil {
-			f = s.Blobs.FileOfUpdates(state, round.GroupShard{GroupID: group, Shard: shard}, indexes...)
+			f = s.fileOf(state, round.GroupShard{GroupID: group, Shard: shard}, asked, indexes)
 		}
 		if f != (blobs.File{}) {
 			held.Shards, files = append(held.Shards, shard), append(files, f)
