@@ -57,7 +57,7 @@ def test_a_loop_shows_the_nodes_that_their_ledger_has_gone_back(tmp_path: Path) 
 
 
 @contextmanager
-def round_closed_without_first_banks_pieces(cluster: sealedsum.LocalCluster) -> Iterator[sealedsum.Bank]:
+def closed_with_pieces_lost(cluster: sealedsum.LocalCluster) -> Iterator[sealedsum.Bank]:
     first, second = cluster.banks()
     first.submit(MODEL, round=1, after=0, weight=1, wait=PATIENCE_S)
     with stopped(cluster):
@@ -73,7 +73,7 @@ def round_closed_without_first_banks_pieces(cluster: sealedsum.LocalCluster) -> 
 
 
 def test_a_bank_that_waits_in_short_calls_sends_its_lost_pieces_again() -> None:
-    with sealedsum.local_cluster(MODEL, banks=2) as cluster, round_closed_without_first_banks_pieces(cluster) as bank:
+    with sealedsum.local_cluster(MODEL, banks=2) as cluster, closed_with_pieces_lost(cluster) as bank:
 
         def has_published() -> bool:
             with suppress(sealedsum.NotPublished):
@@ -84,6 +84,6 @@ def test_a_bank_that_waits_in_short_calls_sends_its_lost_pieces_again() -> None:
 
 
 def test_a_loop_that_has_started_again_sends_its_lost_pieces_again() -> None:
-    with sealedsum.local_cluster(MODEL, banks=2) as cluster, round_closed_without_first_banks_pieces(cluster) as bank:
+    with sealedsum.local_cluster(MODEL, banks=2) as cluster, closed_with_pieces_lost(cluster) as bank:
         assert isinstance(Rounds(bank).submit(Update(MODEL, 1, base=0), Deadline(PATIENCE_S)), LeftOut)
         assert len(bank.fetch(1).manifest.banks) == 2
