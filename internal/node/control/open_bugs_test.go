@@ -35,3 +35,19 @@ func TestABankThatStalledHoldersKeepWaitingIsOwedThatTime(t *testing.T) {
 		}
 	})
 }
+
+func TestABankThatOnlyAFailedReplicaHasHeardIsOwedTheFailover(t *testing.T) {
+	if knownbug.Stands(t, "bug 683", "the round has closed on a bank") {
+		return
+	}
+	withAccounts(t, "a replica that fails", func(x *timed, bank round.Bank) {
+		x.passUntil(deadline - second)
+		replica := x.State().Rounds[1].ResultReplicas[0][0]
+		x.nodes[replica].Hear(1, bank)
+		killed(x, replica)
+		x.markDown(replica, true)
+		if x.passUntil(deadline + 2*second); x.State().Rounds[1].Phase != round.Open {
+			x.Fatal("the round has closed on a bank that asked in time")
+		}
+	})
+}
