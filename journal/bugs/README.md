@@ -612,8 +612,24 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [604](604-a-wrong-pin-is-tried-without-end.md) | A wrong PIN is tried without end | fixed |
 | [605](605-a-slow-signer-cannot-submit.md) | A bank whose signatures take 2 s cannot submit | fixed |
 | [606](606-three-disagreements-with-libraries.md) | Three places disagree with what they depend on | fixed |
+| [607](607-an-unpin-after-a-revert-deletes-the-model.md) | Freeing the pin of the base deletes a model of differences | fixed |
+| [608](608-drains-after-a-revert-delete-the-model.md) | Drains or new disks after a revert delete a model of differences | fixed |
+| [609](609-a-revert-names-a-round-that-cannot-be-rebuilt.md) | A revert is carried out to a round that cannot be rebuilt | fixed |
+| [610](610-a-retained-round-of-differences-cannot-be-fetched.md) | A new bank cannot fetch the older retained rounds of a model of differences | fixed |
+| [611](611-a-round-expires-with-its-manifest-on-two-disks.md) | A round expires with its manifest on two disks | fixed |
+| [612](612-a-receipt-behind-an-entry-on-two-disks.md) | A receipt is given behind an entry that is on two disks | fixed |
+| [613](613-a-miscounted-sum-counts-as-a-copy.md) | A miscounted sum counts as the third copy | fixed |
 | [615](615-returning-sites-get-too-few-shards.md) | Sites that return get only some shards back, and others stay in one site | fixed |
 | [616](616-a-slow-site-gets-no-replica.md) | A slow site gets no replica, so rounds rest on one site | fixed |
+| [617](617-one-row-shows-in-the-noise.md) | One row shows in the size of the noise | fixed |
+| [618](618-a-dropped-layer-is-shared-again.md) | A layer that a shape left out is shared again without consent | fixed |
+| [619](619-a-private-list-under-one-name.md) | A new shape shares a private list under the name of the whole | fixed |
+| [620](620-unlisted-statistics-are-shared.md) | A new shape shares running statistics that the founder had not listed | fixed |
+| [621](621-a-role-shows-a-sign.md) | An operator learns a sign in each bank's update | fixed |
+| [622](622-nodes-read-a-constant.md) | A node's kit gives the values of a small constant | fixed |
+| [623](623-short-downloads-by-default.md) | By default, the size of a download shows one bit of each average (K26) | fixed |
+| [624](624-numbers-that-partly-repeat.md) | A sum of numbers that partly repeat shows one bank's (L6) | fixed |
+| [625](625-stale-by-metadata-alone.md) | Values that only their metadata had made stale stay refused (K54) | fixed |
 | [626](626-revoking-replaced-holders.md) | Revoking key holders that a new key has replaced strands the open round's receipts | fixed |
 | [627](627-a-new-shape-hides-an-expulsion.md) | After a new shape, `publish` does not wait for the open rounds | fixed |
 | [628](628-another-plan-drops-the-holders.md) | The steps for a key with another plan drop the key holders in silence | fixed |
@@ -636,3 +652,15 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [645](645-a-bank-whose-weight-is-needed.md) | Revoking a bank whose weight the open round needs strands its receipts | fixed |
 | [646](646-stalled-holders-and-the-close.md) | A round closes on a punctual bank while key holders stall | open |
 | [647](647-plain-manifests-outlast-encryption.md) | Unencrypted manifests stay in S3 once a job encrypts | fixed |
+| [648](648-like-wraps-a-total.md) | `Aggregate.like` wraps exact totals | fixed |
+| [649](649-flower-sends-an-outer-error.md) | Flower's server gets the words of an error outside the mod | fixed |
+| [650](650-an-adapter-beside-shards.md) | An adapter beside a sharded model is never averaged | fixed |
+| [651](651-one-failed-site-ends-a-job.md) | One failed site ends a job of Flower or FLARE | fixed |
+| [652](652-no-repeat-after-a-new-key.md) | A `Statistics` call cannot be repeated after a new key | fixed |
+| [653](653-rows-in-another-order.md) | `moments` takes the same rows in another order for others | fixed |
+| [675](675-no-repeat-after-new-rows.md) | A `Statistics` program that has gone on to new rows cannot be started again | fixed |
+| [676](676-labels-that-go-by-position.md) | `Statistics` matches some labelled rows by position | fixed |
+| [677](677-a-lost-disk-blocks-a-restore-on-an-existing-etcd.md) | With an existing etcd and three nodes, one disk that is lost during a restore blocks it | fixed |
+| [678](678-new-cards-reset-the-threshold.md) | New cards for the key holders put their threshold back to 70% | fixed |
+| [682](682-a-rotten-spare-share.md) | One rotten file at a key holder stops all receipts while any other holder is away | fixed |
+| [683](683-a-bank-that-only-failed-nodes-have-heard.md) | A round closes on a punctual bank that only the failed nodes have heard | open |
