@@ -55,7 +55,7 @@ def compare(seed: int, eta: float) -> str:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--seeds", type=int, nargs="+", default=range(5000, 5120))
+    parser.add_argument("--seeds", type=int, nargs="+", default=range(6000, 6120))
     parser.add_argument("--eta", type=float, default=0.3)
     args = parser.parse_args()
     print("| seed | rows | table | SealedSum | pooled | target |\n|" + " --- |" * 6)

@@ -60,7 +60,9 @@ type Leaf struct {
 
 // Split is the best way to divide a node. Its Gain is 0 if the node should stay a leaf.
 type Split struct {
-	Gain        float64
+	Gain float64
+	// Trust is the share of its apparent gain that the noise could not have given it.
+	Trust       float64
 	Left, Right Total
 	// Column is a place among the columns that were searched.
 	Column int64
@@ -190,16 +192,17 @@ func (s *Search) try(part Total, bins []int, turn, ofMissing byte) {
 	}
 	leftValue, leftScore := s.score(left)
 	rightValue, rightScore := s.score(right)
-	gain := leftScore + rightScore - s.before
-	if gain <= s.best.Gain || float64(s.Columns[s.column].Slope)*(rightValue-leftValue) < 0 {
+	apparent := leftScore + rightScore - s.before
+	if apparent <= s.best.Gain || float64(s.Columns[s.column].Slope)*(rightValue-leftValue) < 0 {
 		return
 	}
+	ofNoise := s.gainOfNoise(left, right, slots, min(spread, ofRest))
 	// Of splits that differ only by rounding, the first is kept.
-	gain = float64(float32(gain - s.gainOfNoise(left, right, slots, min(spread, ofRest))))
+	gain := float64(float32(apparent - ofNoise))
 	if gain <= s.best.Gain {
 		return
 	}
-	s.best, s.turns = Split{gain, left, right, int64(s.column)}, s.turns[:0]
+	s.best, s.turns = Split{gain, 1 - ofNoise/apparent, left, right, int64(s.column)}, s.turns[:0]
 	for range s.bins {
 		s.turns = append(s.turns, 1-turn)
 	}

@@ -101,6 +101,14 @@ def test_one_large_label_does_not_drown_the_other_rows(banks):
     assert np.median(np.abs(model.inplace_predict(x) - y)) < 4.5
 
 
+def test_the_noise_of_unfinished_trees_does_not_feed_on_itself(banks):
+    x, random = normal(20_000, 1)
+    x["shop"] = pd.Categorical.from_codes(codes := random.integers(0, 300, len(x)), range(300))
+    y, weight = 100 * (x.a + x.b * (x.c > 0) + np.sin(7 * codes)), random.lognormal(0, 2, len(x))
+    model = train_together(banks, {"eta": 1}, x, y, weight=weight, num_boost_round=60)
+    assert np.std(model.inplace_predict(x) - y) < 0.5 * y.std()
+
+
 def test_hundreds_of_light_categories_are_ranked(banks):
     def table(count, seed):
         x, random = normal(count, seed, "ab")
@@ -233,7 +241,7 @@ def test_the_noise_is_whole_without_that_of_a_member_with_no_rows(banks, monkeyp
     x = normal(9000, 1, "abcdefghijklmnopqrstuvwxyz")[0]
     tables = [x[:0], x[:4000], x[4000:]]
     found = noises(monkeypatch, banks, lambda bank, i: train(bank, {}, tables[i], tables[i].a, "j", 1))
-    assert min(found[4000].std(), found[5000].std()) > 0.9
+    assert min(found[4000].std(), found[5000].std()) > 0.9 and not found[0].any()
 
 
 def test_a_member_that_hides_a_change_of_its_rows_gets_other_noise(tmp_path, monkeypatch):

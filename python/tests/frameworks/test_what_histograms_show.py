@@ -48,10 +48,10 @@ def seen(folder, monkeypatch, kind, params=None, count=20_000, trees=20, seed=0,
         tables.append(bins)
         load(kernel, table, slots, bins)
 
-    def see_tree(tree, depth, noise, groups, kernel, totals):
+    def see_tree(tree, depth, groups, kernel, noise, totals):
         slots = np.array([np.searchsorted(group, np.arange(BINS), "right") - 1 for group in groups])
         splitting[kernel] = [path_of(tree, i) for i in np.flatnonzero(tree.nodes["depth"] == depth)], slots
-        split(tree, depth, noise, groups, kernel, totals)
+        split(tree, depth, groups, kernel, noise, totals)
 
     def see_totals(kernel, rules, columns, leaves, totals, allowed):
         paths, slots = splitting[kernel]

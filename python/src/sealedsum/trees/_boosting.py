@@ -37,7 +37,8 @@ class _Part:
 
     own: Floats
     scale: Floats
-    take: Callable[[Floats], None]
+    take: Callable[[Floats, Floats], None]
+    """Is given the deviations of the noise, and the totals."""
 
 
 class Model:
@@ -50,7 +51,7 @@ class Model:
         self.scales: list[Scale] = []
         """Those of each round."""
         self.sizes = sizes
-        """The counts of the newest gradients by their size."""
+        """The counts of the gradients by their size, as `Scale.of` takes them."""
         self.reach = np.zeros(3)
         """No total of the last step could have been larger."""
         self.scores: list[dict[str, float]] = []
@@ -141,31 +142,35 @@ class Trainer:
         )
         self._added = 0
         """How many rounds are in the margins."""
+        self._gradients: Floats | None = None
+        """Those at these margins, once they are needed."""
         self._span = np.repeat(model.start.margins[0], 2)
         """The least and the greatest first margin that those can give."""
-        hiders = model.start.census.hiders
-        self._share = model.settings.noise * max(hiders - 1, 1) ** -0.5
+        census = model.start.census
+        share = model.settings.noise * max(census.hiders - 1, 1) ** -0.5
+        self._share = share if len(rows.y) >= census.least_of_hider else 0
         """This bank's noise. The whole noise is left even after one member has subtracted its own."""
-        self._loudness = self._share * hiders**0.5
+        self._loudness = share * census.hiders**0.5
         for round in range(model.finished(model.step), len(model.scales)):
             self._begin(round)
 
     def step(self, sums: Sums) -> None:
         """If it is interrupted, the model is as it was before."""
-        model, begun, sizes, scored = self.model, len(self.model.scales), np.zeros(0, np.int64), None
+        model, begun, sizes, scored = self.model, len(self.model.scales), [], None
         if model.has_all_trees():
             model.rise = float(sums.add_reals(np.array([self._rise()]), model.digest())[0])
             model.step += 1
             return
         if model.step == begun * model.stride and begun < model.settings.num_boost_round:
-            sizes = _scales.sizes_of(self._begin(model.add_round()))
+            sizes.append(_scales.sizes_of(self._begin(model.add_round())))
         self._add_finished(model.step)
+        sizes.append(_scales.sizes_of(self._finished_gradients()))
         parts = [part for round in range(self._added, len(model.scales)) for part in self._parts(round)]
         if (valid := self._valid) and len(model.scores) < self._added:
             scored = _metrics.totals(model.objective, self._valid_margins, valid.y, valid.weight, self._span)
         try:
             if parts or scored is not None:
-                self._sum(sums, parts, sizes, scored)
+                self._sum(sums, parts, np.concatenate(sizes), scored)
         except Interrupted:
             model.drop_rounds(begun)
             raise
@@ -189,6 +194,11 @@ class Trainer:
                 for one in (first, margins)
             )
             return float(np.nan_to_num(((after - before) * weight).sum(), nan=np.inf).clip(-1e40, 1e40))
+
+    def _finished_gradients(self) -> Floats:
+        if self._gradients is None:
+            self._gradients = gradients_of(self.model.objective, self._margins, self._rows)
+        return self._gradients
 
     def _leaves_of(self, tree: Tree, table: int) -> Places:
         self._kernel.begin(SPARE, table)
@@ -243,22 +253,19 @@ class Trainer:
                 self._span += values[tree.leaves()].min(), values[tree.leaves()].max()
                 if self._valid:
                     self._valid_margins[output] += values.take(self._leaves_of(tree, VALIDATION))
-            self._added += 1
+            self._added, self._gradients = self._added + 1, None
 
     def _parts(self, round: int) -> Iterator[_Part]:
         model = self.model
         depth, trees = model.step - round * model.stride, model.trees_of(round)
         if depth == model.settings.max_depth:
-            scale, gradients = (
-                model.scales[round].of_leaves,
-                gradients_of(model.objective, self._margins, self._rows),
-            )
-            for tree, pair in zip(trees, gradients, strict=True):
+            scale = Scale.of(model.sizes).of_leaves
+            for tree, pair in zip(trees, self._finished_gradients(), strict=True):
                 places, own = self._descend(tree, model.step).astype(np.intp), np.zeros((len(tree.nodes), 3))
                 own[:, 0], own[:, 1] = (
                     np.bincount(places, one, len(own)) for one in self._within(scale, pair)
                 )
-                yield _Part(own[tree.leaves()], scale, partial(tree.refit, self._loudness * scale))
+                yield _Part(own[tree.leaves()], scale, tree.refit)
             return
         scale, slots = model.scales[round].of_splits, model.scales[round].slots
         for tree in trees:
@@ -266,8 +273,9 @@ class Trainer:
                 self._descend(tree, model.step)
                 own = self._kernel.histograms(self._descent(tree), len(tree.nodes), asked, tree.columns())
                 groups = tree.groups(slots)
-                split = partial(tree.split, depth, self._loudness * scale, groups, self._kernel)
-                yield _Part(_tree.grouped(own, groups), scale, split)
+                yield _Part(
+                    _tree.grouped(own, groups), scale, partial(tree.split, depth, groups, self._kernel)
+                )
 
     def _sum(self, sums: Sums, parts: list[_Part], sizes: Cells, scored: Floats | None) -> None:
         model, rows = self.model, self.model.start.census.rows * self.model.objective.outputs
@@ -292,7 +300,8 @@ class Trainer:
             if (all_reach / units + len(sums.members) < sums.limit).all():  # So no total has wrapped around.
                 break
             most = np.maximum(most, all_reach)
-        model.reach, model.sizes = all_reach, sums.from_counts(sizes, rows) if len(sizes) else model.sizes
+        sizes = sums.from_counts(sizes, rows)
+        model.reach, model.sizes = all_reach, np.concatenate([model.sizes[: -len(sizes)], sizes])
         seen = hashlib.sha256(model.seen.encode() + model.sizes.tobytes() + units.tobytes())
         seen.update(cells.data)
         model.seen = seen.hexdigest()
@@ -300,9 +309,10 @@ class Trainer:
             model.scores.append(
                 _metrics.scores(model.objective, np.concatenate([losses, count_totals * count_unit]))
             )
+        rounding = np.square(units) * (len(sums.members) / 12 if model.settings.noise else 0)
         ends = np.cumsum([len(part.own) for part in parts], dtype=np.intp)
         for part, total in zip(parts, np.split(cells.reshape(-1, 3) * units, ends), strict=False):
-            part.take(total)
+            part.take(np.sqrt(np.square(self._loudness * part.scale) + rounding), total)
 
     def _with_noise(self, parts: list[_Part]) -> Iterator[Floats]:
         random = self._random(f"noise {self.model.step} {self.model.seen}")

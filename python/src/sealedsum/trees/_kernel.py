@@ -18,7 +18,7 @@ Floats = NDArray[np.float64]
 Places = NDArray[np.int32]
 
 LOAD, BEGIN, DESCEND, HISTOGRAMS, SPLITS = range(5)
-SPLIT = np.dtype([("gain", "f8"), ("totals", "f8", (2, 3)), ("column", "i8")])
+SPLIT = np.dtype([("gain", "f8"), ("trust", "f8"), ("totals", "f8", (2, 3)), ("column", "i8")])
 GRADIENT_BITS = 30
 TRAINING, VALIDATION = range(2)
 """The two tables."""

@@ -36,10 +36,18 @@ class Scale:
 
     @classmethod
     def of(cls, counts: Cells) -> "Scale":
-        """Takes all members' `sizes_of`."""
-        total, usual, most = np.transpose([_sizes(own) for own in counts.reshape(2, STEPS)])
-        of_splits = np.minimum(np.clip(SPLITS_SHARE * total, usual / 2, 2 * usual), most)
+        """Takes all members' `sizes_of` for the newest trees' gradients, and then for the finished model's.
+
+        The first include unfinished trees, and so their noise. That must not make later noise louder.
+        """
+        newest, finished = (
+            np.transpose([_sizes(own) for own in half]) for half in counts.reshape(2, 2, STEPS)
+        )
+        total, usual, most = finished
         of_leaves = np.minimum(np.maximum(LEAVES_SHARE * total, 2 * usual), most)
+        total, usual, most = newest
+        of_splits = np.minimum(np.clip(SPLITS_SHARE * total, usual / 2, 2 * usual), most)
+        of_splits[0] = min(of_splits[0], of_leaves[0])
         slots = max(int(total[0] / usual[0] / ROWS_FOR_A_SLOT), LEAST_SLOTS)
         return cls(np.append(of_splits, ROWS_OF_NOISE), np.append(of_leaves, 0), slots)
 
@@ -59,7 +67,7 @@ def sizes_of(gradients: Floats) -> Cells:
 
 def totals_of(counts: Cells) -> list[float]:
     """Returns about the total size of g, and that of h."""
-    return [math.fsum(own * EDGES) for own in counts.reshape(2, STEPS)]
+    return [math.fsum(own * EDGES) for own in counts.reshape(-1, STEPS)[:2]]
 
 
 def share_within(limits: Floats, gradients: Floats) -> Floats:

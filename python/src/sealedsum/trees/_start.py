@@ -29,7 +29,8 @@ class Census:
     rows: int
     """How many all members have."""
     hiders: int
-    """How many members have enough of them for a noise that nobody can work out."""
+    """How many members add the noise. It follows from their rows, so each needs too many to be guessed."""
+    least_of_hider: int
     labels_vary: bool
 
 
@@ -144,9 +145,11 @@ def agree(sums: Sums, objective: Objective, rows: Rows, valid: Rows | None) -> t
     own = np.concatenate([[varies], doubts.ravel(), _scales.sizes_of(first)])
     totals = sums.add_counts(own, max(count * objective.outputs, len(columns)))
     _refuse_swaps(sums.members, totals[1:][: doubts.size].reshape(-1, 2), rows.schema.names)
-    census = Census(count, large if large > 1 else not_empty, bool(totals[0]))
+    census = Census(
+        count, *((large, LEAST_ROWS) if large > 1 else (not_empty, 1)), labels_vary=bool(totals[0])
+    )
     start = Start(Plan(objective, np.array(columns, np.int32)), cuts, score, margins, valid_weight, census)
-    return start, totals[1 + doubts.size :]
+    return start, np.tile(totals[1 + doubts.size :], 2)
 
 
 def _refuse_swaps(members: list[str], swaps: Cells, names: tuple[str, ...]) -> None:

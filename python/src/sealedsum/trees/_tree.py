@@ -123,7 +123,7 @@ class Tree:
         nodes = self.nodes[self.nodes["depth"] <= depth]
         return np.stack([nodes["left"], nodes["column"], nodes["turns"]], 1)
 
-    def split(self, depth: int, noise: Floats, groups: list[Numbers], kernel: Kernel, totals: Floats) -> None:
+    def split(self, depth: int, groups: list[Numbers], kernel: Kernel, noise: Floats, totals: Floats) -> None:
         """Takes the histograms of the nodes that were asked for, and adds a level."""
         plan, asked, columns = self.plan, self.asked(depth), self.columns()
         level = np.flatnonzero(self.nodes["depth"] == depth)
@@ -168,7 +168,9 @@ class Tree:
             nodes["range"][children["parent"]],
         )
         values = self.plan.values(children, noise)
-        children["draft"] = children["value"] = values
+        # A split is chosen partly for its noise. If later trees fitted that, their noise would grow too.
+        doubt = (values - nodes["value"][children["parent"]]) * (1 - found["trust"].repeat(2))
+        children["draft"], children["value"] = values - doubt, values
         for pair in np.flatnonzero(
             slopes
         ):  # Nothing under the lower child may pass anything under the upper.
