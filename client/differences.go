@@ -171,13 +171,12 @@ func (c *giving) beginFrom(ctx context.Context, n round.Number, to shapedKey, we
 	} else if err != nil {
 		return nil, err
 	}
-	pinned := c.InitialDigestIn(uint64(n))
-	if pinned != "" && pinned != round.Hash(digest).String() {
-		return nil, errOtherStart(digest, pinned)
+	if err := c.checkPinned(n, to.layout, weights); err != nil {
+		return nil, err
 	}
 	s := c.ownState(0, to.Key)
 	if _, hasSubmitted := c.bases().Held(base.TrainedFrom); !hasSubmitted || s == nil {
-		if pinned == "" { // Otherwise both are the federation's.
+		if c.pinnedIn(n) == "" || to.layout.AddedSince(c.kit.Federation.Model) != nil { // Otherwise both are the federation's.
 			err = c.checkMayReplace(s, to.layout, weights)
 		}
 		_ = s.Close()

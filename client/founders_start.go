@@ -5,6 +5,8 @@ package client
 import (
 	"context"
 	"errors"
+	"slices"
+	"strings"
 
 	"github.com/sealedsum/sealedsum/internal/bank/base"
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
@@ -33,7 +35,7 @@ func (b *Bank) startOf(
 	}
 	switch {
 	case key.Plan().Differences: // The bank has the base, and its move signs that.
-		if pinned == "" || from.Base != 0 {
+		if digest, _ := b.loopsStart(); pinned == "" || from.Base != 0 || digest == pinned {
 			return start{}, nil
 		}
 		return start{}, checkTrainedFromPinned(layout, weights)
@@ -88,6 +90,18 @@ func (b *Bank) pinnedStart(
 			return start{}, err
 		}
 	}
+	// Others have shown the same pinned weights, so only the tensors that were added since are left to compare.
+	added, own := layout.AddedSince(b.kit.Federation.Model), start{name: pinned}
+	if added != nil {
+		own.name = ""
+	}
+	if digest, ofAll := b.loopsStart(); digest == pinned {
+		if added != nil {
+			own.name = ofAll
+		}
+		_, err := b.startOfAdded(layout, added, weights)
+		return own, err
+	}
 	var named round.Hash
 	if b.start != "" && named.UnmarshalText([]byte(b.start)) == nil && named.String() != pinned {
 		return start{}, errOtherStart(named, pinned)
@@ -102,9 +116,46 @@ func (b *Bank) pinnedStart(
 		}
 	}
 	if from.Base == history.NoBase {
-		return start{name: pinned}, nil
+		return own, nil
 	}
-	return start{name: pinned}, checkTrainedFromPinned(layout, weights)
+	return own, checkTrainedFromPinned(layout, weights)
+}
+
+// loopsStart splits the start of a training loop that has hashed the very weights which it went on to train: their
+// pinned digest, and its name for them all. No guess from the update can add to that.
+func (b *Bank) loopsStart() (digest, ofAll string) {
+	if digest, ofAll, _ = strings.Cut(b.start, " "); !withSizes.MatchString(ofAll) {
+		return "", ""
+	}
+	return digest, ofAll
+}
+
+// FirstValues says where the first values of a round's shared tensors come from.
+type FirstValues struct {
+	// Pinned names those that [Bank.InitialDigestIn] covers.
+	Pinned []string `json:"pinned"`
+	// Added names those that some earlier shape lacks. They start from their values in an operator's file.
+	Added []string `json:"added"`
+	// Shape names the order that gave the round its shape, and so that file.
+	Shape string `json:"shape"`
+}
+
+// FirstValuesIn goes by what the bank last heard.
+func (b *Bank) FirstValuesIn(number uint64) FirstValues {
+	n, first := round.Number(number), b.kit.Federation.Model
+	layout, v := b.layoutIn(n), FirstValues{Pinned: []string{}, Added: []string{}}
+	v.Added = append(v.Added, layout.AddedSince(first)...)
+	for _, shape := range b.shapes.all() {
+		if shape.From <= max(n, 1) {
+			v.Added, v.Shape = append(v.Added, layout.AddedSince(shape.Layout)...), shape.Order.String()
+		}
+	}
+	slices.Sort(v.Added)
+	v.Added = slices.Compact(v.Added)
+	if b.pinnedIn(n) != "" {
+		v.Pinned = first.AddedSince(nil)
+	}
+	return v
 }
 
 func checkTrainedFromPinned(layout model.Layout, weights Source) error {
@@ -124,21 +175,30 @@ func errOtherStart(digest round.Hash, pinned string) error {
 
 // showStart is [Bank.GiveBase] for a model of whole weights.
 func (b *Bank) showStart(n, after round.Number, u Update) error {
-	layout, first, pinned := b.layoutIn(n), b.kit.Federation.Model, b.pinnedIn(n)
+	layout, pinned := b.layoutIn(n), b.pinnedIn(n)
 	if pinned == "" || after != 0 || u.Source == nil {
 		return refusal.New(refusal.BadRequest, "this model is sent as whole weights, and needs no base: just submit")
 	}
 	if err := layout.CheckVector(u.Parameters, false); err != nil {
 		return badUpdate(err)
 	}
-	digest, err := first.InitialDigest(base.Carry(u.Source, layout, first, nil))
-	if errors.Is(err, model.ErrNaN) {
-		return badUpdate(err)
-	} else if err != nil {
+	if err := b.checkPinned(n, layout, u.Source); err != nil {
 		return err
 	}
-	if round.Hash(digest).String() != pinned {
+	return b.state.NoteStart(pinned)
+}
+
+// checkPinned refuses initial weights for round n if those of their tensors that are pinned have another digest.
+func (b *Bank) checkPinned(n round.Number, layout model.Layout, weights Source) error {
+	first, pinned := b.kit.Federation.Model, b.pinnedIn(n)
+	if pinned == "" {
+		return nil
+	}
+	digest, err := first.InitialDigest(base.Carry(weights, layout, first, nil))
+	if errors.Is(err, model.ErrNaN) {
+		return badUpdate(err)
+	} else if err == nil && round.Hash(digest).String() != pinned {
 		return errOtherStart(digest, pinned)
 	}
-	return b.state.NoteStart(pinned)
+	return err
 }

@@ -53,6 +53,6 @@ It also ends the program before and after each write of a revert.
 
 ## What is left
 
-- A bank that first joins at a bad round has nothing to compare it with. After the revert it keeps its head, and says so.
-- The status names only recent discarded rounds. A bank that adopted one, and was away for longer than that, keeps the head that it trained there.
+[A later design](one-state-for-a-base.md) replaced the steps of a revert, and gave a newcomer something to compare with.
+
 - Poison that comes in small steps passes both rules, since each base is compared with the last.

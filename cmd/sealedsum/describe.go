@@ -60,6 +60,7 @@ func newDescribeCommand() *cobra.Command {
 			} else if openings != nil {
 				result["openings"] = openings
 			}
+			result["first_values"] = bank.FirstValuesIn(number)
 			if digest != "" {
 				result["initial_digest"] = digest
 			}

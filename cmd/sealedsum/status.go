@@ -13,12 +13,13 @@ import (
 	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/bank/receive"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
 func newStatusCommand() *cobra.Command {
 	var flags kitFlags
-	var watching, rereading bool
+	var watching, rereading, listsAll bool
 	cmd := &cobra.Command{
 		Use:   "status --kit KIT [--watch | --reread]",
 		Short: "Show the open round, the latest published one and the nodes",
@@ -53,6 +54,13 @@ func newStatusCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if listsAll {
+				orders, err := cluster.Orders(cmd.Context())
+				if err != nil {
+					return err
+				}
+				status.Discarded = policy.RevertsIn(orders).Discarded()
+			}
 			result := struct {
 				*api.Status
 				Latest *round.Number `json:"latest_published,omitempty"` // it hides the status's own field
@@ -74,6 +82,9 @@ func newStatusCommand() *cobra.Command {
 	}
 	flags.addState(cmd, 10*time.Second)
 	cmd.Flags().BoolVar(&watching, "watch", false, "keep showing it; with an operator's kit, all that the status page has")
+	// --all-discarded is for a bank that has been away for hundreds of rounds. It is off because it reads all the
+	// orders. The training loops give it whenever a base does not follow their own. See journal/one-state-for-a-base.md.
+	cmd.Flags().BoolVar(&listsAll, "all-discarded", false, "list all rounds that reverts have discarded, however old")
 	// --reread finds rot that earlier checks could not have seen. No gain was measured. It is off because every node
 	// then reads every file. Give it before you take a disk away. See journal/bugs/18-safe-to-take-a-disk-away.md.
 	cmd.Flags().BoolVar(&rereading, "reread", false,

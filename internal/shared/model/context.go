@@ -43,6 +43,8 @@ var (
 		`^(max|min)_(length|new)|^num_(beam|return)|penalty|ngram|^top_[kp]$|^typical_p$|^temperature$|^do_sample$|` +
 		`early_stopping|^bad_words|^prefix$|^label2id$|^id2label$|^num_labels$|` +
 		`_limit$|^num_classes$|^vocab_size$|_cost$|url$|^tag$|^paper_|^hf_hub|^source$|^test_|crop|^interpolation$`)
+	// For other settings, a file's null may stand for a value that the library works out when it loads the file.
+	offIfNull     = regexp.MustCompile(`window|softcap|clip`)
 	embeddingName = regexp.MustCompile(`(embed[^.]*|wte)\.weight$`)
 	// A first axis of these has nothing to do with classes, even if it is as long.
 	notOfClasses = regexp.MustCompile(`(?i)embed|lora_`)
@@ -114,7 +116,9 @@ func (c Context) addSettings(prefix string, settings map[string]any) {
 		switch {
 		case key == BaseWeightsKey:
 			c[prefix+key] = fmt.Sprint(value)
-		case value == nil || idleSetting.MatchString(key) && key != BaseModelKey:
+		case key == "sliding_window" && settings["use_sliding_window"] == false: // A file keeps its number.
+			c[prefix+key] = digestOf(nil)
+		case value == nil && !offIfNull.MatchString(key), idleSetting.MatchString(key) && key != BaseModelKey:
 		case isTable && !strings.HasSuffix(key, "_pattern"): // In a pattern, an entry that is missing counts too.
 			c.addSettings(prefix+key+".", inner)
 		default:

@@ -19,6 +19,9 @@ const (
 	largestOfNetwork = 0.24
 	// Values that are further than this from the size of the start are no other draw, but something else altogether.
 	leastGrowth, mostGrowth = 0.05, 4
+	// Weight decay may have erased the start of a tensor whose median has shrunk below leastMedian. Another
+	// initializer is told from that only if the growth of all tensors is within a factor of mostUnlike.
+	leastMedian, mostUnlike = 0.5, 2
 )
 
 // Sample is what a layout keeps of a tensor's first weights.
@@ -127,7 +130,7 @@ func (l Layout) forgetStarts() {
 }
 
 // trace is how much of its start a tensor has: about 1 if it was trained from that, and 0 if it was not.
-type trace struct{ share, variance, growth float64 }
+type trace struct{ share, variance, growth, median float64 }
 
 func (s *Sample) traceIn(beginning []float32) (t trace) {
 	values, size := sampled(beginning)
@@ -139,7 +142,11 @@ func (s *Sample) traceIn(beginning []float32) (t trace) {
 		v *= float64(2*int(s.Signs[i/8]>>(i%8)&1)-1) / float64(s.Size)
 		t.share, t.variance = t.share+v/count, t.variance+v*v/count/count
 	}
-	t.growth = size / float64(s.Size)
+	for i, v := range values {
+		values[i] = math.Abs(v)
+	}
+	slices.Sort(values)
+	t.growth, t.median = size/float64(s.Size), values[len(values)/2]/float64(s.Size)
 	return t
 }
 
@@ -149,8 +156,9 @@ func (t trace) isMissing() bool { return t.share < 0.3 && t.share+4*math.Sqrt(t.
 // DrawnAnew returns those of some tensors that were plainly not trained from the founder's values. One tensor alone
 // must be of about the size that it had, as a layer is that each bank has drawn for itself.
 func (l Layout) DrawnAnew(update Source[float32], among []string) (names []string, err error) {
-	var judged []string
-	var shares, weights float64
+	var sampled, judged []string
+	var traces []trace
+	least, most := math.Inf(1), 0.0
 	for first, t := range l.Placed() {
 		if t.Start == nil || !slices.Contains(among, t.Name) {
 			continue
@@ -160,16 +168,22 @@ func (l Layout) DrawnAnew(update Source[float32], among []string) (names []strin
 			return nil, err
 		}
 		own := t.Start.traceIn(beginning)
-		if !(own.growth > leastGrowth && own.growth < mostGrowth) {
+		sampled, traces = append(sampled, t.Name), append(traces, own)
+		least, most = min(least, own.growth), max(most, own.growth)
+	}
+	var shares, weights float64
+	for i, own := range traces {
+		hasDecayed := own.median < leastMedian && most > mostUnlike*least
+		if hasDecayed || !(own.growth > leastGrowth && own.growth < mostGrowth) {
 			continue
 		}
 		if own.growth < 1 { // Weight decay scales a start down.
 			own.share, own.variance = own.share/own.growth, own.variance/own.growth/own.growth
 		}
 		if own.isMissing() && own.growth > 0.75 && own.growth < 1.5 {
-			names = append(names, t.Name)
+			names = append(names, sampled[i])
 		}
-		judged, shares, weights = append(judged, t.Name), shares+own.share/own.variance, weights+1/own.variance
+		judged, shares, weights = append(judged, sampled[i]), shares+own.share/own.variance, weights+1/own.variance
 	}
 	if len(judged) > 1 && (trace{share: shares / weights, variance: 1 / weights}).isMissing() {
 		return judged, nil

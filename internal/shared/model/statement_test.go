@@ -127,15 +127,19 @@ func TestAnotherContextIsRefusedByName(t *testing.T) {
 	tensors := []tensor{vector("classifier.bias", 0, 0), vector("coef", 0, 0, 0), vector("w", 0)}
 	founder := stating(`{"labels": {"coef": [["a", "b", "c"]], "classifier.bias": [[20230101, 1]], "w": [[0]]},
 		"frozen": {"deep": "f32 f16 bf16"}, "settings": {
-		"config.json": {"id2label": {"0": "fraud", "1": "sound"}, "transformers_version": "4", "text": {"heads": 2}},
+		"config.json": {"id2label": {"0": "fraud", "1": "sound"}, "transformers_version": "4", "text": {"heads": 2},
+			"sliding_window": null, "head_dim": null, "clip_qkv": 8},
 		"adapter_config.json": {"lora_alpha": 32, "alpha_pattern": {}, "lora_dropout": 0.1}}}`)
 	l := must.Get(surveyOf(Choice{Statement: founder}, tensors...)).Layout
 	reshaped := must.Get(surveyOf(Choice{Present: l}, tensors...)).Layout
 	for own, want := range map[string]string{
 		`{}`: "", `{"frozen": {"deep": "bf16", "other": "x"}}`: "", `{"labels": {"coef": [["a", "b", "c"]]}}`: "",
-		`{"settings": {"adapter_config.json": {"lora_alpha": 32.0, "lora_dropout": 0, "new": 1}}}`:   "",
-		`{"settings": {"config.json": {"transformers_version": "5", "id2label": {"0": "LABEL_0"}}}}`: "",
+		`{"settings": {"adapter_config.json": {"lora_alpha": 32.0, "lora_dropout": 0, "new": 1}}}`:          "",
+		`{"settings": {"config.json": {"transformers_version": "5", "id2label": {"0": "LABEL_0"}}}}`:        "",
+		`{"settings": {"config.json": {"head_dim": 64, "sliding_window": 9, "use_sliding_window": false}}}`: "",
 
+		`{"settings": {"config.json": {"sliding_window": 2}}}`:                                                "config.json: sliding_window",
+		`{"settings": {"config.json": {"clip_qkv": null}}}`:                                                   "config.json: clip_qkv",
 		`{"frozen": {"deep": "else f16 bf16"}}`:                                                               "frozen weights differ from the founder's",
 		`{"labels": {"coef": [["b", "a", "c"]]}}`:                                                             "labels of coef",
 		`{"labels": {"coef": [[0, 1, 2]]}}`:                                                                   "labels of coef",
@@ -199,6 +203,10 @@ func TestAnotherDrawIsToldFromTraining(t *testing.T) {
 	}
 	if must.Get(l.DrawnAnew(flat(network(1, 0.02)), namesIn(l))) == nil || judge(network(0, 0.1), 0.2, 1, 0) != nil {
 		t.Error("a smaller initializer is not told from weight decay")
+	}
+	decayed := []tensor{drawn("a", 1, 64, 0.04), drawn("b", 1, 32, 0.01), drawn("head", 0, 8, 0.1)}
+	if names := must.Get(l.DrawnAnew(flat(decayed), namesIn(l))); names != nil {
+		t.Errorf("Adam's decay has erased the start of some layers: %v", names)
 	}
 	file := must.Get(OpenTemplate(bytes.NewReader(fileOf(nil, network(0, 0.1)...))))
 	for seed := range uint64(2) {

@@ -4,20 +4,21 @@ The program makes them again at each start, so the checkpoint has only their has
 program makes others. A file beside it has the smaller tensors themselves.
 """
 
+import glob
 import hashlib
 import math
-import sys
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Container, Iterable
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 
-from sealedsum import _checkpoint, _storable, _tensors, _values
+from sealedsum import _checkpoint, _statement, _storable, _tensors
 from sealedsum._checkpoint import Checkpoint
 from sealedsum._records import Model
 from sealedsum._roles import Role, Roles
+from sealedsum._sight import Sight, hash_of
 from sealedsum._tensors import Tensors
 from sealedsum.errors import CheckpointError
 
@@ -31,10 +32,13 @@ class Backbone:
 
     def __init__(self, checkpoint: Path, roles: Roles, private: list[str]) -> None:
         self.path, self._roles = checkpoint.with_suffix(".frozen.safetensors"), roles
-        self._frozen = [name for name in private if roles.of[name] is Role.FROZEN]
-        names = [name for name in private if roles.of[name] is not Role.TRAINED] if self._frozen else []
-        self._hashes = {name: hash_of(roles.tensors[name]) for name in names}
-        self._glances = {name: _glance(roles.tensors[name]) for name in names}
+        frozen = {name for name in private if roles.of[name] is Role.FROZEN}
+        names = [name for name in private if roles.of[name] is not Role.TRAINED] if frozen else []
+        self._sights = {name: Sight.of(roles.tensors[name], is_frozen=name in frozen) for name in names}
+        self._hashes = {name: sight.hash for name, sight in self._sights.items()}
+        self.founders: Container[str] = ()
+        """The tensors that the founder has recorded. While one is frozen, no change to it is saved."""
+        self._altered: set[str] = set()
         self._is_recorded = False
 
     def __contains__(self, name: str) -> bool:
@@ -42,8 +46,8 @@ class Backbone:
 
     def note_trained(self, names: Iterable[str], recorded: dict[str, bytes]) -> None:
         """These tensors were not as the program made them even at first sight, so they must be saved."""
-        for name in self._glances.keys() & names:
-            del self._glances[name]
+        for name in self._sights.keys() & names:
+            del self._sights[name]
             self._hashes[name] = recorded.get(name, self._hashes[name])
 
     def first_hash(self, name: str) -> bytes:
@@ -52,15 +56,36 @@ class Backbone:
     def _in_use(self, hashes: dict[str, bytes]) -> dict[str, bytes]:
         return {n: one for n, one in hashes.items() if not (self._roles.has_adapters and is_replaced(n))}
 
+    def note_restored(self, saved: Model) -> None:
+        """Saved values go on being saved, unless they differ from the program's only by rounding."""
+        sights = {name: self._sights[name] for name in self._sights.keys() & saved.keys()}
+        as_held = {name: _storable.as_held_in(self._roles.tensors[name], saved[name]) for name in sights}
+        self.note_trained([name for name, sight in sights.items() if not sight.fits(as_held[name])], {})
+
     def unchanged(self, model: Tensors) -> set[str]:
-        """Returns the tensors that are still as the program made them. Only one that looks new is hashed."""
-        for name, before in list(self._glances.items()):
-            now = _glance(model[name])
-            if now == before or hash_of(model[name]) == self._hashes[name]:
-                self._glances[name] = now
-            else:
-                del self._glances[name]
-        return set(self._glances)
+        """Returns the tensors that the program is to make again at its next start."""
+        self._altered = {name for name, sight in self._sights.items() if not sight.fits(model[name])}
+        for name in self._altered:
+            if name not in self.founders or is_trained(model[name]):
+                del self._sights[name]
+        return set(self._sights)
+
+    def digests(self, name: str, tensor: Any) -> str:
+        """Returns what is compared with the founder's record of a tensor, as of the last `unchanged`."""
+        sight = None if name in self._altered else self._sights.get(name)
+        sight = sight or Sight.of(tensor, is_frozen=True)
+        sight.digests = sight.digests or _statement.digests_of(tensor)
+        return sight.digests
+
+    def first_values(self, hashes: dict[str, bytes]) -> Model:
+        """Returns those of some frozen tensors that the file, or an earlier copy of it, has with a hash."""
+        found: Model = {}
+        for path in sorted(self.path.parent.glob(f"{glob.escape(self.path.stem)}*")) if hashes else ():
+            with suppress(CheckpointError):
+                kept = _checkpoint.read(path) or Checkpoint(0, {})
+                same = (name for name, one in hashes_in(kept).items() if hashes.get(name) == one)
+                found |= {name: kept.tensors[name] for name in same if name in kept.tensors}
+        return found
 
     def hashes(self) -> Model:
         """Returns what must be saved with the head."""
@@ -92,7 +117,9 @@ class Backbone:
 
     def _smallest(self, model: Tensors) -> Model:
         kept, room = {}, KEPT_BYTES
-        for name in sorted(self._glances, key=lambda name: math.prod(_tensors.shape(model[name]))):
+        for name in sorted(
+            self._sights.keys() - self._altered, key=lambda n: (math.prod(_tensors.shape(model[n])), n)
+        ):
             if math.prod(_tensors.shape(model[name])) > room:
                 break
             array = _storable.to_array(model[name])
@@ -118,30 +145,5 @@ def is_replaced(name: str) -> bool:
     return "original_module" in name.split(".")
 
 
-def hash_of(tensor: Any) -> bytes:
-    if str(getattr(tensor, "dtype", "")) in ("torch.float32", "torch.bfloat16") and not _storable.is_packed(
-        tensor
-    ):
-        kind, parts = (
-            ("<f4", tuple(tensor.shape)),
-            _values.blocks(tensor.detach()),
-        )  # These need no whole copy.
-    else:
-        array = np.asarray(_storable.to_array(tensor), order="C")
-        kind, parts = (array.dtype.str, array.shape), iter([array])
-    digest = hashlib.sha256(repr(kind).encode())
-    for part in parts:
-        digest.update(part.reshape(-1).view(np.uint8).data)
-    return digest.digest()
-
-
-def _glance(tensor: Any) -> object:
-    """Returns something that changes with a tensor, and costs less than the forward pass does.
-
-    PyTorch counts writes, but not those through `.data`, so the bits are added up too, on their own device.
-    """
-    if hasattr(tensor, "detach"):
-        with suppress(RuntimeError):  # Its bytes do not make whole words.
-            words = tensor.detach().reshape(-1).view(sys.modules["torch"].int64)
-            return tensor._version, tensor.shape, int(words.sum())
-    return object()
+def is_trained(tensor: Any) -> bool:
+    return bool(getattr(tensor, "requires_grad", False))

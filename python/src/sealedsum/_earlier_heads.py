@@ -2,7 +2,7 @@
 
 import os
 import shutil
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 from pathlib import Path
 
@@ -39,13 +39,19 @@ class EarlierHeads:
     def forget(self) -> None:
         shutil.rmtree(self._folder, ignore_errors=True)
 
-    def newest(self, is_discarded: Callable[[int], bool]) -> Checkpoint | None:
-        """Returns the last head that owes nothing to a discarded round."""
-        for path in self._checkpoint, *map(self._path, reversed(self._rounds())):
+    def keep_first(self, head: Checkpoint) -> None:
+        """Keeps the head with which a bank joins, since a revert may go back to before that."""
+        self._checkpoint.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+        _checkpoint.write(self._path(0), head)
+
+    def newest(self, saved_in: int | None, can_serve: Callable[[int], bool]) -> Iterator[Checkpoint]:
+        """Yields the heads of some rounds, the latest first. The checkpoint is of the round saved_in."""
+        paths = [] if saved_in is None else [(saved_in, self._checkpoint)]
+        paths += [(round, self._path(round)) for round in self._rounds()]
+        for round, path in sorted(paths, key=lambda one: -one[0]):
             with suppress(CheckpointError):
-                if (head := _checkpoint.read(path)) and not is_discarded(head.round):
-                    return head
-        return None
+                if can_serve(round) and (head := _checkpoint.read(path)):
+                    yield head
 
 
 def thinned(rounds: list[int], room: int) -> list[int]:

@@ -4,11 +4,12 @@ from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, replace
 
-from sealedsum._judge import Accept, Judge
+from sealedsum._judge import Accept, Judge, NoWorse, Scorer
 from sealedsum._member import Member
 from sealedsum._records import Aggregate, Manifest, Model, Status
 from sealedsum._standing import carry_over
 from sealedsum._tensors import Tensors
+from sealedsum._values import Base
 from sealedsum._waiting import Deadline, log
 from sealedsum.errors import Abandoned, BadRequest, Declined, Expired, SealedSumError
 
@@ -29,61 +30,114 @@ class Follower:
         if not (accept is None or callable(accept)):
             raise BadRequest(f"accept is a function, such as NoWorse(loss), and not {accept!r}")
         self._member, self._bank, self._judge = member, member.bank, Judge(member)
+        self._scores_the_start = isinstance(accept, NoWorse)
         self.declined, self.why = 0, ""
         """The round that the bank has declined since it last adopted one, or 0."""
+        self.manifest: Manifest | None = None
+        """That of the last base which this object has loaded."""
 
     def follow(self, aggregate: Aggregate, holder: Holder, deadline: Deadline) -> None:
-        """Loads an aggregate's base, or declines that and loads the last good one."""
+        """Puts the model into the state of an aggregate's base, or declines that for the last good one."""
         member, judge, manifest = self._member, self._judge, aggregate.manifest
-        held, is_reverted = member.round or judge.round, False
-        if manifest.base != held and (held or member.head.fitted_to):
-            is_reverted = self._obey(member.rounds.status(deadline), manifest.round, holder)
-        # A revert is the operators' word, and the last base is then nothing to compare with.
-        is_new = not is_reverted and manifest.round > max(held, judge.round)
-
-        def load(tensors: Model) -> None:
-            if is_new:
-                self._load_if_approved(manifest, tensors, holder)
-                return
-            holder.load(tensors)
-            judge.take(manifest.round, tensors)
-
+        member.head.check_not_lost(manifest)
+        if not member.round:
+            member.head.keep_first(holder.tensors())
+        good, is_reverted = member.round or judge.round, False
+        is_next = manifest.base == good >= judge.compares_with and manifest.round > judge.left
+        if not is_next and (good or member.head.fitted_to or judge.compares_with):
+            status = deadline.persist(self._bank.name, self._bank._whole_status)
+            if named := self._named(status, manifest.round):
+                good, is_reverted = named, True
+                if self._go_back(named, aggregate, status, holder, deadline) and (
+                    named == manifest.round or status.discards(manifest.round)
+                ):
+                    return
+            elif status.discarded:
+                self._drop_spent_update(status, manifest.round)
+                if status.discards(judge.compares_with):
+                    judge.forget()
         try:
-            member.adopt(aggregate, load, is_reverted=is_reverted)
-            self.declined, self.why = 0, ""
+            if manifest.round > max(good, judge.round):
+                self._adopt_if_approved(aggregate, holder, deadline, is_reverted=is_reverted)
+            else:
+                self._take(aggregate, holder)
+            member.rounds.come_back_to(manifest.round, deadline)
         except Declined as declined:
-            self._decline(manifest.round, held, str(declined), holder, deadline)
+            self._decline(manifest.round, good, str(declined), holder, deadline)
 
-    def _load_if_approved(self, manifest: Manifest, tensors: Model, holder: Holder) -> None:
-        if holder.accept is None:
-            note = self._judge.approve(manifest, tensors, None)
-            holder.load(tensors)
-            return note()
-        try:
-            holder.load(tensors)
-            self._judge.approve(manifest, tensors, holder.accept)()
-        except BaseException:  # If the caller goes on, it must not train from a base that nobody has judged.
-            member, last = self._member, self._member.last_update()
-            own = last.tensors if last.round == member.round else {}
-            holder.load(member.sharing.spread(carry_over(member.base, own)))
-            raise
+    def _named(self, status: Status, to_load: int) -> int:
+        """Returns the round to which a revert has taken the model since the bank's own, or 0 if none has."""
+        member, judge = self._member, self._judge
+        named = max((run.start - 1 for run in status.discarded if run.start <= to_load + 1), default=0)
+        if any(map(status.discards, (member.round, judge.round, member.head.fitted_to or 0))):
+            return named or to_load
+        # A second revert may have brought back rounds that the bank has left.
+        back = [n for n in range(judge.round + 1, min(judge.left, to_load) + 1) if not status.discards(n)]
+        return (named if named > judge.round else back[-1]) if back else 0
 
-    def _obey(self, status: Status, to_load: int, holder: Holder) -> bool:
-        """Drops all that was trained from a discarded base, and returns whether the bank had adopted one.
+    def _go_back(
+        self, round: int, latest: Aggregate, status: Status, holder: Holder, deadline: Deadline
+    ) -> bool:
+        """Puts the optimizers, the head and the base into the state of a round that the operators named.
 
-        Each step is decided by what it undoes, so a restart at any point does the rest.
+        It returns whether that base could still be had. The judge's note comes last, so a restart at any
+        point does the rest.
         """
-        member = self._member
-        if status.discards(member.round) or status.discards(member.head.fitted_to or 0):
-            holder.forget_momentum()
-            member.head.go_back(holder.tensors(), status.discards, holder.load)
-        if status.discarded:
-            self._drop_spent_update(status, to_load)
-        if is_reverted := status.discards(member.round) or status.discards(self._judge.round):
-            log.warning(
-                "%s goes on from round %d, since a revert has discarded its base", self._bank.name, to_load
-            )
-        return is_reverted
+        member, judge = self._member, self._judge
+        aggregate = latest if round == latest.manifest.round else member.rounds.earlier(round, deadline)
+        log.warning("%s goes on from round %d, since a revert has discarded its base", self._bank.name, round)
+        holder.forget_momentum()
+        member.head.go_back(
+            holder.tensors(),
+            lambda earlier: earlier <= round and not status.discards(earlier),
+            lambda: member.shared_in(aggregate) if aggregate else {},
+            holder.load,
+            deadline,
+        )
+        if member.last_update().round != round:
+            member.drop_update()
+        self._drop_spent_update(status, round)
+        if aggregate:
+            self._take(aggregate, holder, left=max(member.round, judge.round, judge.left))
+        elif status.discards(judge.compares_with):
+            judge.forget()
+        return aggregate is not None
+
+    def _take(self, aggregate: Aggregate, holder: Holder, *, left: int = 0) -> None:
+        """Loads a base that the operators have named, or that the bank has adopted before."""
+
+        def load(base: Base) -> None:
+            holder.load(self._member.sharing.spread(base))
+            self._judge.take(aggregate.manifest, base, holder.accept, left=left)
+
+        self._member.adopt(aggregate, load, is_reverted=left > 0)
+        self.declined, self.why, self.manifest = 0, "", aggregate.manifest
+
+    def _adopt_if_approved(
+        self, aggregate: Aggregate, holder: Holder, deadline: Deadline, *, is_reverted: bool
+    ) -> None:
+        member, judge, manifest = self._member, self._judge, aggregate.manifest
+
+        def load(base: Base) -> None:
+            if holder.accept is None:
+                judge.prepare(manifest, None, deadline)
+                note = judge.approve(manifest, base, None, deadline)
+                holder.load(member.sharing.spread(base))
+                return note()
+            try:
+                judge.prepare(manifest, Scorer(holder.load, holder.accept, self._scores_the_start), deadline)
+                holder.load(member.sharing.spread(base))
+                judge.approve(manifest, base, holder.accept, deadline)()
+            except (
+                BaseException
+            ):  # If the caller goes on, it must not train from a base that nobody has judged.
+                last = member.last_update()
+                own = last.tensors if last.round == member.round else {}
+                holder.load(member.sharing.spread(carry_over(member.base, own)))
+                raise
+
+        member.adopt(aggregate, load, is_reverted=is_reverted)
+        self.declined, self.why, self.manifest = 0, "", manifest
 
     def _drop_spent_update(self, status: Status, to_load: int) -> None:
         """No bank trains on from an update that has reached a round, even if it is back at its base."""
@@ -101,9 +155,11 @@ class Follower:
         log.warning("%s", why)
         with suppress(SealedSumError):  # It only adds to a count.
             self._bank.decline(round)
-        if good and not (member.round and member.standing.is_known):
+        if good and not (member.round == good and member.standing.is_known):
             try:
-                member.adopt(member.rounds.fetch(good, wait=deadline.left()), holder.load)
+                last = member.rounds.fetch(good, wait=deadline.left())
+                member.adopt(last, lambda base: holder.load(member.sharing.spread(base)))
+                self.manifest = last.manifest
             except (Expired, Abandoned) as error:
                 raise Declined(f"{why} This program cannot load round {good}: {error}") from error
         else:

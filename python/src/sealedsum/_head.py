@@ -2,22 +2,26 @@
 
 import math
 from collections.abc import Callable
+from dataclasses import replace
 from typing import Any
 
 import numpy as np
 
-from sealedsum import _checkpoint, _storable, _tensors
-from sealedsum._backbone import HASH, Backbone, hash_of, hashes_in
+from sealedsum import _checkpoint, _storable, _tensors, _values
+from sealedsum._backbone import HASH, Backbone, hashes_in
 from sealedsum._bank import Bank
 from sealedsum._checkpoint import REMEDY, Checkpoint, HeadFile
 from sealedsum._earlier_heads import EarlierHeads
+from sealedsum._network import NOTE, Network, Note
 from sealedsum._origin import Origin, OwnHead
-from sealedsum._records import Arrays, Manifest, Model
+from sealedsum._records import Manifest, Model
 from sealedsum._roles import Role, Roles
+from sealedsum._sight import hash_of
 from sealedsum._storable import EXTRA
 from sealedsum._tensors import Tensors
 from sealedsum._untouched import UNTOUCHED, Untouched, is_untouched
-from sealedsum._waiting import log
+from sealedsum._values import Base
+from sealedsum._waiting import Deadline, log
 from sealedsum.errors import BadUpdate, CheckpointError
 
 SUDDEN_GROWTH = 4
@@ -30,42 +34,121 @@ class Head:
     def __init__(self, bank: Bank, roles: Roles, private: list[str]) -> None:
         self._bank, self._roles = bank, roles
         self._shapes = {name: _tensors.shape(roles.tensors[name]) for name in private}
-        self._backbone = Backbone(bank.checkpoint, roles, private)
-        unfrozen = {name: roles.tensors[name] for name in private if name not in self._backbone}
+        self.backbone = Backbone(bank.checkpoint, roles, private)
+        unfrozen = {name: roles.tensors[name] for name in private if name not in self.backbone}
         self._untouched = Untouched(bank.checkpoint, unfrozen)
         self.file, self._earlier = HeadFile(bank.checkpoint), EarlierHeads(bank.checkpoint)
+        self.network = Network(bank, roles)
         self.saved_in = 0
         """The round of the checkpoint that was restored, or 0."""
         self.fitted_to: int | None = None
         """The round that was loaded at the last save, if there has been one."""
         self._sizes: dict[str, float] = {}
         self._is_in_doubt = False
+        self._must_restart = ""
 
-    def restore(self, model: Tensors, origin: Origin, last_base: Callable[[], Arrays]) -> Model:
+    def restore(self, model: Tensors, origin: Origin, last_base: Callable[[list[str]], Base]) -> Model:
         """Returns the saved private tensors. One that a new shape took out of the base is in last_base."""
         checkpoint = self.file.read()
+        checkpoint = checkpoint and self.network.newest(checkpoint, self._shapes)
         trained = self._recall(checkpoint, origin) & origin.own
         if checkpoint is None:
-            self._is_in_doubt = any(map(self._roles.is_learned, self._shapes))
+            own = self._shapes.keys() - self.network.shared_now().keys()
+            self._is_in_doubt = any(map(self._roles.is_learned, own))
             return {}
         self.saved_in = self.fitted_to = checkpoint.round
         private, recorded = self._match(checkpoint.tensors, model), hashes_in(checkpoint)
-        if absent := [name for name in self._shapes if name not in private and name not in recorded]:
-            private |= self._from_the_base(absent, last_base())
+        absent = [name for name in self._shapes if name not in private and name not in recorded]
+        self.network.note_added(filter(self._is_needed, absent))
+        if absent := [name for name in absent if name not in self.network.note.left_out]:
+            private |= self._from_the_base(absent, last_base(list(filter(self._is_needed, absent))))
         left_out = [name for name in self._shapes if name not in private and name not in trained]
-        self._backbone.check(recorded, [n for n in left_out if n in recorded or n in self._backbone])
+        left_out = [name for name in left_out if name not in self.network.note.left_out]
+        self.backbone.check(recorded, [n for n in left_out if n in recorded or n in self.backbone])
         private = self._untouched.check(checkpoint.tensors, private, self._roles.tensors, trained)
+        self.backbone.note_restored(private)
         return self._to_load(private, checkpoint)
 
+    def _is_needed(self, name: str) -> bool:
+        """Whether a private tensor has training that the program does not make again."""
+        return name not in self.backbone and self._roles.is_learned(name)
+
+    def keep_first(self, model: Tensors) -> None:
+        """Is called before a bank's first base is loaded. It need not have saved a head by then."""
+        if self.fitted_to is None and (self._shapes or self._roles.holders):
+            head, private = self._snapshot(model, 0, has_trained=False)
+            self._earlier.keep_first(Checkpoint(0, head.tensors | self._untouched.marks(private, False)))
+            self.backbone.record(model, self.file.check)
+
     def go_back(
-        self, model: Tensors, is_discarded: Callable[[int], bool], load: Callable[[Model], object]
+        self,
+        model: Tensors,
+        can_serve: Callable[[int], bool],
+        shared_then: Callable[[], Base],
+        load: Callable[[Model], object],
+        deadline: Deadline,
     ) -> None:
-        """Loads the last head that was trained beside no discarded base, and makes it the checkpoint."""
-        if (earlier := self._earlier.newest(is_discarded)) is None:
-            log.warning("%s has no head from before the discarded rounds, and keeps its own", self._bank.name)
+        """Loads the last head of a round that can serve, and makes it the checkpoint.
+
+        A tensor that has become private since is taken from shared_then.
+        """
+        self._check_need_not_restart()
+        of_others, is_spoiled = self.network.shared_now(), self.network.judge_of_heads(deadline)
+        own = [name for name in self._shapes if name not in of_others]
+        heads = self._earlier.newest(self.fitted_to, can_serve)
+        if (earlier := next((head for head in heads if not is_spoiled(head)), None)) is None:
+            if any(map(self._is_needed, own)):
+                raise self._cannot_go_back("no head")
             return
-        load(self._to_load(self._match(earlier.tensors, model), earlier))
-        self._write(earlier)
+        saved, hashes, note = earlier.tensors, hashes_in(earlier), Note.of(earlier)
+        found = _tensors.find_some(own, saved)
+        private = {n: saved[kept] for n, kept in found.items() if self._fits(n, model[n], saved, kept)}
+        remade = self.remade(model)
+        absent = [name for name in own if name not in private and name not in remade]
+        unfrozen = {n: hashes[n] for n in absent if n in hashes and hash_of(model[n]) != hashes[n]}
+        frozen = self.backbone.first_values(unfrozen)
+        moved = self._private_since(
+            [name for name in absent if name not in hashes], note, shared_then, deadline
+        )
+        self.backbone.note_restored(private)
+        load(self._to_load(private | frozen | moved, earlier))
+        # The head may have tensors that are now shared, or are gone.
+        stale = set(saved) - set(found.values())
+        tensors = {n: one for n, one in saved.items() if n not in stale or not _tensors.is_continuous(one)}
+        left_out = {name: one for name, one in note.left_out.items() if name not in moved} | of_others
+        self.network.note = self.network.ordered(replace(note, left_out=left_out))
+        tensors |= moved | self.network.note.as_tensors()
+        if earlier.round != self.fitted_to or tensors.keys() != saved.keys() or NOTE in tensors:
+            self._write(Checkpoint(earlier.round, tensors))
+        if lost := sorted(unfrozen.keys() - frozen.keys()):
+            self._must_restart = (
+                f'a revert goes back to when "{lost[0]}" was frozen, and only the program has those values: '
+                "start it again, with a model that it makes anew"
+            )
+            self._check_need_not_restart()
+
+    def _private_since(
+        self, absent: list[str], note: Note, shared_then: Callable[[], Base], deadline: Deadline
+    ) -> Model:
+        """Returns the tensors that an earlier head lacks because some model shared them then."""
+        shared_still = self.network.in_layouts(note.rounds) if absent else {}
+        needed = [name for name in absent if name not in shared_still and self._is_needed(name)]
+        then = self.network.bases_in(note, needed, deadline) | shared_then() if needed else {}
+        found = _tensors.find_some(needed, then)
+        for name in needed:
+            if name not in found or then[found[name]].shape != self._shapes[name]:
+                raise self._cannot_go_back(f'no values of "{name}"')
+        return {name: _values.whole(then[found[name]]) for name in needed}
+
+    def _cannot_go_back(self, lack: str) -> CheckpointError:
+        return CheckpointError(
+            f"{self._bank.name} has {lack} from before the rounds that a revert has discarded. "
+            "Pass restore_head=False, to go on with the head that the program makes."
+        )
+
+    def _check_need_not_restart(self) -> None:
+        if self._must_restart:
+            raise CheckpointError(self._must_restart)
 
     def _write(self, checkpoint: Checkpoint) -> None:
         if self.fitted_to not in (None, checkpoint.round) and (self._shapes or self._roles.holders):
@@ -85,10 +168,11 @@ class Head:
     def keep(self, origin: Origin) -> None:
         """Goes on with the model's own private tensors, and allows the checkpoint to be replaced."""
         checkpoint = None if origin.head is OwnHead.NEW else self.file.read_if_sound()
+        self.network.note = Note.of(checkpoint)
         trained, recorded = self._recall(checkpoint, origin), hashes_in(checkpoint)
         held = self._held_in(checkpoint)
         remade = [name for name in self._shapes if name in recorded and name not in trained]
-        self._backbone.check(recorded, [name for name in remade if name not in held])
+        self.backbone.check(recorded, [name for name in remade if name not in held])
         if checkpoint is not None:
             self._sizes, self.fitted_to = self._sizes_of(held), checkpoint.round
             if origin.head is OwnHead.CONTINUED or self._has_all_of(checkpoint):
@@ -113,12 +197,12 @@ class Head:
             if name in held:
                 return not self._has(name, held[name])
             if name in recorded:
-                return self._backbone.first_hash(name) != recorded[name]
+                return self.backbone.first_hash(name) != recorded[name]
             return self._roles.of[name] is not Role.FROZEN or origin.head is OwnHead.CONTINUED
 
         trained = {name for name in held if checkpoint and not is_untouched(name, checkpoint.tensors)}
         trained |= set(filter(has_changed, (origin.own & self._shapes.keys()) - trained))
-        self._backbone.note_trained(trained, recorded)
+        self.backbone.note_trained(trained, recorded)
         self._untouched.note_trained(trained)
         return trained
 
@@ -135,7 +219,7 @@ class Head:
         extra = [
             name for name, now in self._extra_state().items() if np.array_equal(now, saved.get(name, ()))
         ]
-        count = sum(not name.startswith((HASH, UNTOUCHED, UNTRAINED_SHAPE)) for name in saved)
+        count = sum(not name.startswith((HASH, UNTOUCHED, UNTRAINED_SHAPE, NOTE)) for name in saved)
         return len(held) + len(extra) == count and all(self._has(name, held[name]) for name in held)
 
     def _match(self, saved: Model, model: Tensors) -> Model:
@@ -173,11 +257,13 @@ class Head:
             )
         return True
 
-    def _from_the_base(self, absent: list[str], base: Arrays) -> Model:
+    def _from_the_base(self, absent: list[str], base: Base) -> Model:
         found = _tensors.find_some(absent, base)
-        moved = {name: base[old] for name, old in found.items() if base[old].shape == self._shapes[name]}
+        moved = {
+            n: _values.whole(base[old]) for n, old in found.items() if base[old].shape == self._shapes[n]
+        }
         for name in absent:
-            if name not in moved and name not in self._backbone and self._roles.is_learned(name):
+            if name not in moved and self._is_needed(name):
                 raise self._of_another_model(f'tensor "{name}" is not in it')
         if moved:
             log.warning("%s keeps %s private from now on", self._bank.name, ", ".join(moved))
@@ -188,13 +274,25 @@ class Head:
 
     def remade(self, model: Tensors) -> set[str]:
         """Returns the private tensors that need no saving, since the program makes them at each start."""
-        return self._backbone.unchanged(model)
+        return self.backbone.unchanged(model)
+
+    def _snapshot(self, model: Tensors, round: int, *, has_trained: bool) -> tuple[Checkpoint, Model]:
+        """Returns the private tensors that train or have changed, with the notes on them and without."""
+        note = self.network.next_note(self._shapes, has_trained=has_trained)
+        left_out = self.remade(model) | note.left_out.keys()
+        private = {name: _storable.to_array(model[name]) for name in self._shapes if name not in left_out}
+        resized = {
+            UNTRAINED_SHAPE + name: np.array(self._shapes[name], np.int64)
+            for name in private
+            if _tensors.shape(model[name]) != self._shapes[name]
+        }
+        notes = resized | self.backbone.hashes() | note.as_tensors()
+        return Checkpoint(round, private | self._extra_state() | notes), private
 
     def save(self, model: Tensors, round: int, *, has_trained: bool) -> None:
-        """Writes the private tensors that train or have changed, unless training has spoiled them."""
+        """Writes the checkpoint, unless training has spoiled the head."""
         self.check_not_lost()
-        unchanged = self.remade(model)
-        private = {name: _storable.to_array(model[name]) for name in self._shapes if name not in unchanged}
+        head, private = self._snapshot(model, round, has_trained=has_trained)
         for name, array in private.items():
             # Infinity is allowed, since attention masks hold it on purpose.
             if array.dtype.kind == "f" and np.isnan(array).any():
@@ -208,20 +306,15 @@ class Head:
                 "%s: the private head has grown suddenly. If training has diverged, go back to %s",
                 *(self._bank.name, old),
             )
-        resized = {
-            UNTRAINED_SHAPE + name: np.array(self._shapes[name], np.int64)
-            for name in private
-            if _tensors.shape(model[name]) != self._shapes[name]
-        }
         marks = self._untouched.marks(private, has_trained)
-        notes = resized | marks | self._backbone.hashes()
-        self._write(Checkpoint(round, private | self._extra_state() | notes))
-        self._backbone.record(model, self.file.check)
-        self._sizes, self._is_in_doubt = sizes, False
+        self._write(Checkpoint(round, head.tensors | marks))
+        self.backbone.record(model, self.file.check)
+        self._sizes, self._is_in_doubt, self.network.note = sizes, False, Note.of(head)
         self._untouched.check_saved(marks)
 
     def check_not_lost(self, manifest: Manifest | None = None) -> None:
         """A bank with no checkpoint is new, unless it has a receipt, or is in the round that it loads."""
+        self._check_need_not_restart()
         if not self._is_in_doubt or self._bank.checkpoint.exists():  # `save` reports another program's.
             return
         is_listed = manifest is not None and self._bank.name in manifest.banks

@@ -1,8 +1,10 @@
 """The round at which a Trainer's job ends, if its program names none."""
 
+import itertools
 import json
 import math
 import time
+from collections.abc import Callable
 from contextlib import suppress
 
 from sealedsum import _checkpoint
@@ -24,11 +26,14 @@ class Job:
         self._bank, self._rounds, self._began_at = bank, rounds, time.monotonic()
         self._path = bank.checkpoint.with_suffix(".job.json")
 
-    def begin(self, latest: int, *, is_newcomer: bool) -> tuple[int, bool]:
+    def begin(
+        self, latest: int, is_discarded: Callable[[int], bool], *, is_newcomer: bool
+    ) -> tuple[int, bool]:
         """Returns the round that the job began from, and whether the other banks must confirm its end.
 
         That round is the latest, unless the job was cut short before. A newcomer takes the other banks to
         have run this program from the first round, and another bank from the end of its own last job.
+        If that was followed by rounds which a revert has discarded, the next job begins after those.
         """
         away_since = 0 if is_newcomer else latest
         with suppress(FileNotFoundError, ValueError, KeyError):
@@ -38,7 +43,7 @@ class Job:
                 if not note.get("has_ended") and latest <= after + rounds:
                     return after, bool(note.get("is_guess")) or 0 < rounds == latest - after
                 if note.get("has_ended") and self._bank._last_receipt() <= after:
-                    away_since = after
+                    away_since = next(n for n in itertools.count(after) if not is_discarded(n + 1))
         missed = (latest - away_since) % self._rounds if self._rounds and latest > 0 else 0
         self._write(latest - missed, is_guess=missed > 0)
         return latest - missed, missed > 0

@@ -2,27 +2,29 @@
 
 import json
 import math
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
+from functools import partial
 from typing import Any
 
 import numpy as np
 
 from sealedsum._checkpoint import Checkpoint
-from sealedsum._last_update import LastUpdate
+from sealedsum._last_update import Adopted
 from sealedsum._member import Member
-from sealedsum._records import Manifest
+from sealedsum._records import Manifest, Model
 from sealedsum._tensors import Tensors
 from sealedsum._unmoved import sample
-from sealedsum._values import Block
-from sealedsum._waiting import log
-from sealedsum.errors import BadRequest, CheckpointError, Declined
+from sealedsum._values import Base, Block
+from sealedsum._waiting import Deadline, log
+from sealedsum.errors import Abandoned, BadRequest, CheckpointError, Declined, Expired
 
 FAR = 8
 """A wildly far base has moved, in each round, by the weights' own size and by this many usual steps."""
 SAMPLED = 256
 """So many values of each tensor stand for it."""
+SAMPLE = "sample/"
 
 
 @dataclass(frozen=True, eq=False)
@@ -65,51 +67,116 @@ class NoWorse:
     def __call__(self, candidate: Candidate) -> bool:
         loss = candidate.scores["loss"] = float(self.loss(candidate.model))
         last = candidate.last_scores.get("loss")
+        last = last if last is not None and math.isfinite(last) else None
         if not math.isfinite(loss) or (last is not None and loss > last + self.by * abs(last)):
             before = "" if last is None else f", and was {last:.4g} with the last base"
             raise Declined(f"its loss on the bank's held-out rows is {loss:.4g}{before}")
         return last is not None or not candidate.is_far
 
 
-class _Adopted(LastUpdate):
-    SUFFIX, PURPOSE = ".adopted", "adopted base"
+Samples = dict[str, Block]
 
 
 class Judge:
-    """Remembers the last base that the bank adopted, in the state folder, so that a restart judges alike."""
+    """Keeps the base that a new one is compared with in the state folder, so that a restart judges alike.
+
+    That is the last base which the bank adopted. A bank that has none takes the one before the new base.
+    """
 
     def __init__(self, member: Member) -> None:
-        self._member, self._file = member, _Adopted(member.bank)
-        self.round, self._sample = 0, np.zeros(0, np.float32)
+        self._member, self._file = member, Adopted(member.bank)
+        self.round = 0
+        """The last round that the bank adopted."""
+        self._samples: Samples = {}
         self._notes: dict[str, Any] = {}
         with suppress(CheckpointError):  # The next base is then judged as a newcomer's first is.
             if kept := self._file.read():
-                self.round, self._sample = kept.round, kept.tensors["sample"]
-                self._notes = json.loads(kept.tensors["notes"].tobytes())
+                self.round, self._notes = kept.round, json.loads(kept.tensors["notes"].tobytes())
+                self._samples = self._samples_in(kept.tensors)
 
-    def _sample_of(self, tensors: Tensors, *, is_base: bool = False) -> Block:
+    def _samples_in(self, kept: Tensors) -> Samples:
+        if "sample" not in kept:
+            return {name.removeprefix(SAMPLE): kept[name] for name in kept if name.startswith(SAMPLE)}
+        # Release 0.1.0 has them in one array, which is of no use after a new shape.
+        names = sorted(self._member.parameters)
+        ends = np.cumsum([0, *(min(math.prod(self._member.base[name].shape), SAMPLED) for name in names)])
+        parts = np.split(kept["sample"], ends[1:-1]) if ends[-1] == len(kept["sample"]) else []
+        return dict(zip(names, parts, strict=False))
+
+    @property
+    def compares_with(self) -> int:
+        return int(self._notes.get("of", self.round))
+
+    @property
+    def left(self) -> int:
+        """Between a revert and the next new base, the latest round that the bank had adopted before."""
+        return int(self._notes.get("left", 0))
+
+    @property
+    def _is_scored(self) -> bool:
+        return bool(self._notes.get("is_scored") or self._notes.get("scores"))
+
+    def _samples_of(self, base: Tensors) -> Samples:
         """Distances between such samples are about those between the trained weights."""
-        member = self._member
-        names = (name if is_base else member.sharing.names[name][0] for name in sorted(member.parameters))
-        parts = [(sample(tensors[n], SAMPLED), math.prod(tensors[n].shape)) for n in names if n in tensors]
-        weighed = (part * math.sqrt(size / max(len(part), 1)) for part, size in parts)
-        return np.concatenate([np.zeros(0), *weighed]).astype(np.float32)
+        parts = {name: sample(base[name], SAMPLED) for name in self._member.parameters if name in base}
+        weights = {name: math.sqrt(math.prod(base[name].shape) / max(len(parts[name]), 1)) for name in parts}
+        return {name: (part * weights[name]).astype(np.float32) for name, part in parts.items()}
 
-    def approve(self, manifest: Manifest, tensors: Tensors, accept: Accept | None) -> Callable[[], None]:
-        """Raises `Declined`, or returns the function to call once the tensors of that base are loaded."""
-        new, rounds = self._sample_of(tensors), self._notes.get("rounds") or manifest.round - self.round
-        is_first = not (self.round or manifest.previous)
-        last = self._sample_of(self._member.base, is_base=True) if is_first else self._sample
-        distance, size = _distance(new, last), float(np.linalg.norm(last))
-        usual = self._notes.get("step", 0)
-        is_far = distance > rounds * max(size, FAR * usual)
-        if is_far and (own := self._member.last_update()).round >= self.round:
-            usual = max(usual, _distance(self._sample_of(own.tensors, is_base=True), last))
-        is_far = is_far and distance > rounds * FAR * usual > 0  # With no step to go by, nothing is unusual.
+    def prepare(self, manifest: Manifest, scorer: "Scorer | None", deadline: Deadline) -> None:
+        """Gets whatever is missing to judge a new base. It may leave an earlier one in the model."""
+        member, last = self._member, max(self._member.round, self.compares_with)
+        has_samples = bool(self._samples) and last == self.compares_with
+        if has_samples and (scorer is None or self._is_scored):
+            return
+        at_hand = Manifest(member.round, 0, {}, 0), member.base
+        is_at_hand = member.standing.is_known and member.round == last and bool(last or not manifest.base)
+        found = at_hand if is_at_hand and scorer is None else None
+        for round in dict.fromkeys([last, manifest.base]):
+            found = found or self._earlier(round, deadline) or (at_hand if is_at_hand else None)
+        if found is None and (has_samples or member.round or not member.standing.is_known):
+            return
+        earlier, base = found or at_hand
+        notes = self._notes if has_samples else {"of": earlier.round}
+        if scorer is not None and (earlier.round or (scorer.scores_the_start and not manifest.base)):
+            scorer.load(member.sharing.spread(base))
+            notes = notes | self._score(earlier, scorer.accept)
+        self._samples, self._notes = self._samples if has_samples else self._samples_of(base), notes
+
+    def _earlier(self, round: int, deadline: Deadline) -> tuple[Manifest, Base] | None:
+        aggregate = self._member.rounds.earlier(round, deadline)
+        return (aggregate.manifest, self._member.base_in(aggregate)) if aggregate else None
+
+    def _score(self, manifest: Manifest, accept: Accept) -> dict[str, Any]:
+        """The model has a base that is not to be judged, so the verdict does not count."""
+        candidate = Candidate(manifest, None, False, {})
+        with suppress(Declined):
+            accept(candidate)
+        return _scores_of(candidate)
+
+    def approve(
+        self, manifest: Manifest, base: Base, accept: Accept | None, deadline: Deadline
+    ) -> Callable[[], None]:
+        """Raises `Declined`, or returns the function to call once that base is loaded."""
+        new, last, of = self._samples_of(base), self._samples, self.compares_with
+        distance, size = _distance(new, last), _norm(last[name] for name in _in_both(new, last))
+        usual, rounds = self._notes.get("step"), self._notes.get("rounds")
+
+        def is_beyond() -> bool:
+            return bool(distance > (rounds or 1) * max(size, FAR * (usual or 0)))
+
+        # Each of these costs more than the one before, and can only excuse the distance.
+        if is_beyond() and usual is None:
+            usual = self._step_to(of, deadline)
+        if is_beyond() and (own := self._member.last_update()).round >= of:
+            usual = max(usual or 0, _distance(self._samples_of(own.tensors), last))
+        if is_beyond():
+            rounds = rounds or self._rounds_since(of, manifest, deadline)
+            usual = usual or size  # No step is known, and none is likely to be longer than that.
+        is_far = is_beyond() and bool(usual)
         far = f"it is {distance:.3g} away from the last base, whose weights have a norm of only {size:.3g}"
-        if is_far and is_first and size:  # No revert goes back to the initial weights.
+        if is_far and not of and size:  # No revert goes back to the initial weights.
             log.warning("%s: round %d may be spoiled, since %s", self._member.bank.name, manifest.round, far)
-        candidate = Candidate(manifest, None, is_far and not is_first, self._notes.get("scores", {}))
+        candidate = Candidate(manifest, None, is_far and of > 0, self._notes.get("scores", {}))
         try:
             verdict = not candidate.is_far if accept is None else accept(candidate)
             if verdict is None:
@@ -117,22 +184,72 @@ class Judge:
             if not verdict:
                 raise Declined(far if candidate.is_far else "the function accept has turned it down")
         except Declined:  # Rounds that build on a bad one must not excuse the distance.
-            self._keep(self.round, self._sample, self._notes | {"rounds": rounds, "step": usual})
+            rounds = rounds or self._rounds_since(of, manifest, deadline)
+            self._keep(self.round, last, self._notes | {"rounds": rounds, "step": usual})
             raise
-        scores = {str(name): float(score) for name, score in candidate.scores.items()}
-        return lambda: self._keep(manifest.round, new, {"step": distance, "scores": scores})
+        notes = {"step": distance if last else None} | (_scores_of(candidate) if accept else {})
+        return lambda: self._keep(manifest.round, new, notes)
 
-    def take(self, round: int, tensors: Tensors) -> None:
-        """Notes a base that is not judged, as after a revert or a restore."""
-        if round != self.round:
-            self._keep(round, self._sample_of(tensors), {})
+    def _step_to(self, round: int, deadline: Deadline) -> float | None:
+        """Returns how far a round is from the base that it was trained from."""
+        member, later = self._member, self._earlier(round, deadline)
+        if later and (earlier := self._earlier(later[0].base, deadline)):
+            return _distance(self._samples, self._samples_of(earlier[1]))
+        if later and not (later[0].base or member.round) and member.standing.is_known:
+            return _distance(self._samples, self._samples_of(member.base))
+        return None
 
-    def _keep(self, round: int, values: Block, notes: dict[str, Any]) -> None:
+    def _rounds_since(self, round: int, manifest: Manifest, deadline: Deadline) -> int:
+        """Counts the rounds of training. Those that were abandoned, discarded or skipped are none."""
+        if manifest.base <= round:
+            return 1
+        if round:
+            lineage = partial(self._member.bank.lineage, manifest.round, first=round + 1)
+            with suppress(Expired, Abandoned):
+                return len(deadline.persist(self._member.bank.name, lineage)["rounds"])
+        return manifest.round - round
+
+    def take(self, manifest: Manifest, base: Base, accept: Accept | None, *, left: int = 0) -> None:
+        """Notes the model's base without judging it, as after a revert, a restore or a restart."""
+        is_same = manifest.round == self.round == self.compares_with
+        notes = (self._notes if is_same else {}) | ({"left": left} if left else {})
+        if accept is not None and not (is_same and self._is_scored):
+            notes |= self._score(manifest, accept)
+        if not is_same or notes != self._notes or self._samples.keys() != set(self._member.parameters):
+            self._keep(manifest.round, self._samples_of(base), notes)
+
+    def forget(self) -> None:
+        """The base to compare with has been discarded."""
+        self._keep(0, {}, {})
+
+    def _keep(self, round: int, samples: Samples, notes: dict[str, Any]) -> None:
         text = np.frombuffer(json.dumps(notes).encode(), np.uint8)
-        self._file.write(Checkpoint(round, {"sample": values, "notes": text}))
-        self.round, self._sample, self._notes = round, values, notes
+        named = {SAMPLE + name: values for name, values in samples.items()}
+        self._file.write(Checkpoint(round, named | {"notes": text}))
+        self.round, self._samples, self._notes = round, samples, notes
 
 
-def _distance(one: Block, other: Block) -> float:
-    """Bases of different shapes have none."""
-    return float(np.linalg.norm(one - other)) if one.shape == other.shape else 0
+@dataclass(frozen=True)
+class Scorer:
+    """Has the caller's function score an earlier base."""
+
+    load: Callable[[Model], object]
+    accept: Accept
+    scores_the_start: bool
+    """Whether it may be given the initial weights, which are of no round."""
+
+
+def _scores_of(candidate: Candidate) -> dict[str, Any]:
+    return {"scores": {str(name): float(one) for name, one in candidate.scores.items()}, "is_scored": True}
+
+
+def _in_both(one: Samples, other: Samples) -> list[str]:
+    return [name for name in one if name in other and one[name].shape == other[name].shape]
+
+
+def _norm(parts: Iterable[Block]) -> float:
+    return math.hypot(*(float(np.linalg.norm(part)) for part in parts))
+
+
+def _distance(one: Samples, other: Samples) -> float:
+    return _norm(one[name] - other[name] for name in _in_both(one, other))

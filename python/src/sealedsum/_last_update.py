@@ -101,3 +101,9 @@ class Start(LastUpdate):
     """The initial weights, which are kept in the same way until the bank has loaded a round."""
 
     SUFFIX, PURPOSE = ".start", "start"
+
+
+class Adopted(LastUpdate):
+    """What the bank knows of the last base that it adopted. See `Judge`."""
+
+    SUFFIX, PURPOSE = ".adopted", "adopted base"

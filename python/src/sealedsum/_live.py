@@ -3,7 +3,9 @@
 A model that is given to a second `SharedBase`, as by a second `Trainer.train()`, may no longer be untrained.
 """
 
-from collections.abc import Container, Iterable
+from collections import defaultdict
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 from weakref import ref
@@ -14,11 +16,13 @@ from torch.utils.weak import WeakIdKeyDictionary
 
 from sealedsum._bank import Bank
 from sealedsum._first_steps import FirstSteps
+from sealedsum._member import Member
+from sealedsum._network import Other
 from sealedsum._sharded import Sharded
 from sealedsum._tensors import Tensors
 
 _uses: Any = WeakIdKeyDictionary()
-"""For each tensor, by the checkpoint of each bank and model that has had it: its base, or None if private."""
+"""For each tensor, a `Use` by the checkpoint of each bank and model that has had it."""
 
 
 class LiveBase:
@@ -30,6 +34,13 @@ class LiveBase:
         """Whether the head of another of those models has put its own copy of some of them back."""
         self.is_trained = False
         """Whether they may have other values than initial ones, through training or a round's result."""
+        self.has_stepped = False
+        """Whether training has changed the model, apart from what was loaded."""
+        self.is_running = True
+        """Is false once its loop has ended, or another model has taken over some of them."""
+        self.has_caught_up = False
+        self.member: Callable[[], Member | None] = lambda: None
+        """It lives only as long as the program keeps the loop."""
         self._writes = self._count_writes()
         self.steps = FirstSteps(self._parameters)
 
@@ -43,20 +54,31 @@ class LiveBase:
         self._writes = self._count_writes()
 
     def note_training(self) -> None:
-        self.is_trained = True
+        self.is_trained = self.has_stepped = True
         self.note_writes()
 
     def shows_training(self) -> bool:
-        return self.is_trained or any(one.grad is not None for one in self.parameters())
+        return self.is_trained or self.shows_steps()
+
+    def shows_steps(self) -> bool:
+        return self.has_stepped or any(one.grad is not None for one in self.parameters())
 
     def is_in_doubt(self) -> bool:
         """Whether something has written to them since they were trained, such as `load_state_dict`."""
         return self._writes != self._count_writes() and not self.is_overwritten
 
 
+@dataclass
+class Use:
+    base: LiveBase
+    name: str
+    is_shared: bool
+    was_loaded: bool = False
+
+
 def _bases_of(optimizer: torch.optim.Optimizer) -> set[LiveBase]:
     stepped = (one for group in optimizer.param_groups for one in group["params"])
-    return {base for one in stepped for base in _uses.get(one, {}).values() if base}
+    return {use.base for one in stepped for use in _uses.get(one, {}).values() if use.is_shared}
 
 
 def _before_step(optimizer: torch.optim.Optimizer, *_: object) -> None:
@@ -80,23 +102,66 @@ class Uses:
     def __init__(self, bank: Bank, tensors: Tensors) -> None:
         self._own = bank.checkpoint
         self._tensors = {n: one.parts if isinstance(one, Sharded) else one for n, one in tensors.items()}
-        self._of: dict[str, dict[Path, LiveBase | None]] = {
+        self._of: dict[str, dict[Path, Use]] = {
             name: _uses.setdefault(tensor, {}) for name, tensor in self._tensors.items()
         }
-        self.seen = frozenset(n for n in tensors if any(p.parent == self._own.parent for p in self._of[n]))
+        self.seen = frozenset(name for name in tensors if self._at_this_bank(name))
         self.seen_here = {name for name in tensors if self._own in self._of[name]}
         """The tensors that have been in this very one of the federation's models."""
-        earlier = {b for uses in self._of.values() for p, b in uses.items() if p.parent == self._own.parent}
-        bases = [base for base in earlier if base]
+        bases = {use.base for name in tensors for use in self._at_this_bank(name) if use.is_shared}
         self.is_trained = bool(self.seen) and (not bases or any(base.shows_training() for base in bases))
         """If not, whatever values the model has now are its initial ones, even if they were replaced."""
         self.is_in_doubt = self.is_trained and bool(bases) and all(base.is_in_doubt() for base in bases)
+        self.loaded = {name for name in tensors if any(use.was_loaded for use in self._at_this_bank(name))}
+        stepped = {base for base in bases if base.shows_steps()}
+        trained = {name for name in tensors if any(use.base in stepped for use in self._at_this_bank(name))}
+        self.made = frozenset(tensors.keys() - self.loaded - trained)
+        """The tensors that nothing has trained or loaded."""
+        self._shared: set[str] = set()
 
-    def note(self, private: Container[str], restored: Container[str]) -> LiveBase:
-        """Notes that the model has joined, and which of its tensors come from the saved head."""
-        own = LiveBase(tensor for name, tensor in self._tensors.items() if name not in private)
+    def _at_this_bank(self, name: str) -> list[Use]:
+        return [use for path, use in self._of[name].items() if path.parent == self._own.parent]
+
+    def _of_other_models(self, name: str) -> list[Use]:
+        return [use for use in self._at_this_bank(name) if use is not self._of[name].get(self._own)]
+
+    def note(self, member: Member) -> LiveBase:
+        """Notes that the model has joined. A model that shares the same tensors is then an earlier stage."""
+        self._shared = self._tensors.keys() - set(member.sharing.private)
+        own = LiveBase(tensor for name, tensor in self._tensors.items() if name in self._shared)
+        own.member = ref(member)
         for name, uses in self._of.items():
-            uses[self._own] = None if name in private else own
-            for other in filter(None, uses.values() if name in restored else ()):
-                other.is_overwritten = True
+            was_loaded = self._own in uses and uses[self._own].was_loaded
+            uses[self._own] = Use(own, name, name in self._shared, was_loaded)
+            for use in self._of_other_models(name) if name in self._shared else ():
+                use.base.is_running &= not use.is_shared
         return own
+
+    def note_loaded(self, names: Iterable[str]) -> None:
+        for name in filter(self._of.__contains__, names):
+            self._of[name][self._own].was_loaded = True
+            for use in self._of_other_models(name) if name not in self._shared else ():
+                if use.is_shared:
+                    use.base.is_overwritten = use.base.is_trained = True
+
+    def others(self) -> list[Other]:
+        shared, common = defaultdict[LiveBase, set[str]](set), defaultdict[LiveBase, dict[str, str]](dict)
+        for name in self._of:
+            for use in self._of_other_models(name):
+                if use.is_shared:
+                    shared[use.base].add(name)
+                elif name not in self._shared:
+                    common[use.base][name] = use.name
+        loops = [(base, base.member()) for base in shared.keys() | common.keys()]
+        return [
+            Other(
+                member.bank.model,
+                member.round or member.head.fitted_to or 0,
+                frozenset(shared[base]),
+                common[base],
+                base.is_running,
+                base.has_caught_up,
+            )
+            for base, member in loops
+            if member is not None
+        ]

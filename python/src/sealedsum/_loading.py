@@ -1,6 +1,7 @@
 """Puts values into a PyTorch model in place, so that its optimizers stay attached."""
 
-from collections.abc import Container
+from collections.abc import Container, Iterator
+from contextlib import contextmanager, nullcontext
 from typing import Any
 
 import numpy as np
@@ -21,7 +22,41 @@ def state_of(model: torch.nn.Module) -> dict[str, torch.Tensor]:
     return {name: tensor for name, tensor, _ in _roles.entries(model)}
 
 
+@contextmanager
+def keeping_modes(model: torch.nn.Module) -> Iterator[None]:
+    """Puts each module back in its mode with `train`, in which it may do more than set a flag."""
+    modes = {part: part.training for part in model.modules()}
+    try:
+        yield
+    finally:
+        for part, is_training in modes.items():
+            if part.training != is_training:
+                part.train(is_training)
+        for part, is_training in modes.items():  # A module may keep itself in one mode.
+            part.training = is_training
+
+
+@contextmanager
+def unfolded(model: torch.nn.Module) -> Iterator[None]:
+    """Some adapters fold themselves into their frozen weight in `eval()`, and out again in `train()`."""
+    folded = [part for part in model.modules() if not part.training and _may_fold(part)]
+    with keeping_modes(model) if folded else nullcontext():
+        for part in folded:
+            part.train(True)
+        yield
+
+
+def _may_fold(module: torch.nn.Module) -> bool:
+    is_own = not str(getattr(module.train, "__module__", "")).startswith("torch.")
+    return is_own and len({one.requires_grad for one in module.parameters()}) == 2
+
+
 def load_into(model: torch.nn.Module, tensors: _tensors.Tensors) -> None:
+    with unfolded(model):
+        _load_into(model, tensors)
+
+
+def _load_into(model: torch.nn.Module, tensors: _tensors.Tensors) -> None:
     state = state_of(model)
     with torch.no_grad():
         for name, array in tensors.items():

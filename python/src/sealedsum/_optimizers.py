@@ -1,12 +1,17 @@
 """Some optimizers keep a copy of the weights, from which they would overwrite each average."""
 
 import gc
-import itertools
-from collections.abc import Iterator
+import inspect
+from collections.abc import Callable, Iterator
+from contextlib import suppress
 from typing import Any
 
 import torch
-from torch.optim.optimizer import Optimizer, register_optimizer_step_post_hook
+from torch.optim.optimizer import (
+    Optimizer,
+    register_optimizer_step_post_hook,
+    register_optimizer_step_pre_hook,
+)
 from torch.utils.weak import WeakIdKeyDictionary
 
 from sealedsum.errors import BadRequest
@@ -17,8 +22,6 @@ SUMS = {"z", "x0"}
 """FTRL and dual averaging, as in MADGRAD, compute the weights from these, and ignore the present ones."""
 HARMLESS = {"p0", "old_p"}
 """Prodigy only measures from the first, and SAM saves the second anew in each step."""
-MOMENTA = {"momentum_buffer", "exp_avg", "exp_avg_sq", "max_exp_avg_sq", "square_avg", "sum", "step"}
-"""PyTorch's optimizers start with zeros in these."""
 SAMPLE, NEAR = 1024, 0.25
 """Other state is a copy if it is within this share of the weights' norm of them."""
 
@@ -26,17 +29,29 @@ _is_searched: Any = WeakIdKeyDictionary()
 """For each optimizer that is known, whether the process was searched for its wrappers."""
 _mastered_in: Any = WeakIdKeyDictionary()
 """For each optimizer of master weights, its first round. One that sees no second has undone nothing."""
+_begins_empty: Any = WeakIdKeyDictionary()
+"""For each optimizer that has taken a step, whether it had no state before that."""
+register_optimizer_step_pre_hook(lambda one, *_: _note_first_step(one))
 register_optimizer_step_post_hook(lambda optimizer, *_: _is_searched.setdefault(optimizer, False))
+
+
+def _note_first_step(optimizer: Any) -> None:
+    if optimizer not in _begins_empty:
+        _begins_empty[optimizer] = not any(vars(optimizer).get("state", {}).values())
 
 
 def search() -> None:
     """PyTorch reports no optimizer before its first step, and no wrapper that skips `Optimizer.__init__`."""
+    _is_searched.update(dict.fromkeys(_in_the_process(is_foreign), True))
+
+
+def _in_the_process(is_wanted: Callable[[type], bool]) -> list[Any]:
     kinds = Optimizer.__subclasses__()
     for kind in kinds:
         kinds += kind.__subclasses__()
     # A list of all objects would break any tuple that another thread is still building.
-    found = gc.get_referrers(*foreign) if (foreign := set(filter(is_foreign, kinds))) else []
-    _is_searched.update({one: True for one in found if type(one) in foreign})
+    found = gc.get_referrers(*wanted) if (wanted := set(filter(is_wanted, kinds))) else []
+    return [one for one in found if type(one) in wanted]
 
 
 def is_foreign(kind: type) -> bool:
@@ -72,11 +87,43 @@ def keep_in_step(loaded: list[Any]) -> None:
 
 
 def forget_momentum(model: torch.nn.Module) -> None:
-    """The gradients of a discarded base would otherwise steer the steps from the good one."""
-    for optimizer, weight in itertools.product(_known(), model.parameters()):
-        for key, kept in getattr(optimizer, "state", {}).get(weight, {}).items():
-            if key in MOMENTA and torch.is_tensor(kept):
-                kept.zero_()
+    """Makes the model's optimizers as they were before their first step, but for their settings.
+
+    The gradients of a discarded base would otherwise steer the steps from the good one. One that has taken
+    no step may have loaded those from a checkpoint.
+    """
+    weights = set(map(id, model.parameters()))
+    for optimizer in _in_the_process(lambda _: True):
+        states, groups = vars(optimizer).get("state", {}), vars(optimizer).get("param_groups", [])
+        own = [one for one in list(states) if id(one) in weights and states[one].keys() - SLOW]
+        if not own:
+            continue
+        first = _first_states(optimizer)
+        for weight in own:
+            states[weight].clear()
+            states[weight].update(first.get(weight, {}))
+        # Some count their steps by group, in entries that are no arguments.
+        defaults = vars(optimizer).get("defaults", {})
+        counts = {key: one for key, one in defaults.items() if type(one) in (int, float)}
+        counts = {key: counts[key] for key in counts.keys() - _arguments_of(type(optimizer))}
+        for group in (group for group in groups if not weights.isdisjoint(map(id, group["params"]))):
+            group.update(({"step": 0} if type(group.get("step")) is int else {}) | counts)
+
+
+def _arguments_of(kind: type) -> set[str]:
+    makers = (vars(one)["__init__"] for one in kind.__mro__[:-1] if "__init__" in vars(one))
+    return {name for maker in makers for name in inspect.signature(maker).parameters}
+
+
+def _first_states(optimizer: Any) -> Any:
+    """Most optimizers make their state in their first step. Some, such as Adagrad, do when they are made."""
+    if _begins_empty.get(optimizer):
+        return {}
+    kind, defaults = type(optimizer), vars(optimizer).get("defaults", {})
+    settings = {key: defaults[key] for key in inspect.signature(kind).parameters if key in defaults}
+    with suppress(TypeError, ValueError, AttributeError):  # It wraps another, which has the same state.
+        return kind([dict(group) for group in optimizer.param_groups], **settings).state
+    return {}
 
 
 def check(shared: list[Any], round: int) -> None:

@@ -31,3 +31,5 @@ class Origin:
     """The round that the shared tensors were trained from, if training is to go on from them as they are."""
     start: str = ""
     """Names the initial weights that the model was trained from, if that is known."""
+    made: frozenset[str] = frozenset()
+    """The tensors that are known to be as the program made them, although the model is not untrained."""

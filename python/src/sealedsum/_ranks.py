@@ -13,7 +13,7 @@ import torch
 import torch.distributed as dist
 from torch.nn.parallel import DistributedDataParallel
 
-from sealedsum._backbone import hash_of
+from sealedsum._sight import hash_of
 from sealedsum._waiting import log
 from sealedsum.errors import BadRequest, BadUpdate
 

@@ -9,8 +9,8 @@ import json
 from typing import Any
 
 from sealedsum import _checkpoint, _initial
-from sealedsum._backbone import hash_of
 from sealedsum._bank import Bank
+from sealedsum._sight import hash_of
 from sealedsum._tensors import Tensors
 
 HASH_BYTES = 12

@@ -67,7 +67,7 @@ def adopt(
 ) -> Standing:
     """Returns the standing after a round, whose averages gave that base, and that state of Adam."""
     drawn = [name for name in added(before.base, averages) if name in parameters]
-    start = _initial.start_of(base, drawn) if drawn and before.is_known else None
+    start = _initial.start_of(base, drawn) if drawn else None
     # A round from before FedAdam was turned on has no state. Adam then starts from its plain average.
     adam = carry_over(_fresh_state(base, parameters, optimizer), stepped)
     return Standing(round, base, start, adam, before.reach | _reach_of(averages))

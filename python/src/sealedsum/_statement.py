@@ -7,8 +7,9 @@ import hashlib
 import json
 import math
 import os
+import re
 from collections import OrderedDict
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping
 from pathlib import Path
 from typing import Any
 
@@ -20,6 +21,10 @@ from sealedsum._tensors import Tensors
 KEY = "sealedsum.statement"
 BUFFER = "buffer "
 """Marks a private buffer among the frozen weights. It counts only where training leaves it alone."""
+FILLED_IN = re.compile(
+    r"problem_type|head_dim|num_key_value_heads|layer_types|rope_scaling|_(config|pattern)$"
+)
+"""Training, or only some releases of a library, put a value in the place of None in these settings."""
 Statement = dict[str, Any]
 
 
@@ -96,20 +101,45 @@ def labels_of(tensors: Tensors) -> dict[str, list[list[str]]]:
     return {name: [list(map(str, axis)) for axis in axes] for name, axes in labelled.items()}
 
 
-def context_of(module: Any, shared: Iterable[str], frozen: Tensors) -> Statement:
+def context_of(module: Any, shared: Collection[str], frozen: Tensors) -> Statement:
     """Returns the settings of a `torch.nn.Module`, if there is one, and the digests of frozen weights."""
+    digests = {name: digests_of(one) for name, one in frozen.items() if has_digests(one)}
+    return {"settings": settings_of(module, shared, frozen), "frozen": digests}
+
+
+def has_digests(tensor: Any) -> bool:
+    """A quantized weight has no values that another bank's could be compared with."""
+    return _tensors.is_floating(tensor) and bool(tensor.dtype.itemsize > 1)
+
+
+def settings_of(module: Any, shared: Collection[str], frozen: Collection[str]) -> Statement:
     settings, words = {}, {word for name in shared for word in name.split(".")}
     for part in reversed(list(module.modules())) if module is not None else ():  # The outermost counts.
-        if hasattr(config := getattr(part, "config", None), "to_diff_dict"):
-            settings["config.json"] = config.to_dict()  # type: ignore[union-attr]
         for name, adapter in reversed(getattr(part, "peft_config", {}).items()):
             if name in words:
                 settings["adapter_config.json"] = adapter.to_dict()
-    # A quantized weight has no values that another bank's could be compared with.
-    plain = {
-        name: one for name, one in frozen.items() if _tensors.is_floating(one) and one.dtype.itemsize > 1
+    for index, (path, config) in enumerate(_configs_in(module) if module is not None else ()):
+        if not index or any(_tensors.plain_name(name).startswith(path + ".") for name in (*shared, *frozen)):
+            settings[f"{path}/config.json" if index else "config.json"] = config.to_dict()
+    return settings | {f"{file}, as loaded": _are_off(values) for file, values in settings.items()}
+
+
+def _configs_in(module: Any, path: str = "") -> Iterator[tuple[str, Any]]:
+    """Yields the settings of each model of Transformers that is in no other, such as each of two towers."""
+    if hasattr(config := getattr(module, "config", None), "to_diff_dict"):
+        yield _tensors.plain_name(path).removesuffix("."), config
+        return
+    for name, child in module.named_children():
+        yield from _configs_in(child, f"{path}{name}.")
+
+
+def _are_off(settings: Mapping[str, Any]) -> dict[str, Any]:
+    """In a model that has been loaded, None means that something is off. In a file it may mean a default."""
+    inner = {
+        key: one for key, one in settings.items() if key.endswith("_config") and isinstance(one, Mapping)
     }
-    return {"settings": settings, "frozen": {name: _digests(one) for name, one in plain.items()}}
+    own = {key: value is None for key, value in settings.items() if not FILLED_IN.search(key)}
+    return own | {key: _are_off(one) for key, one in inner.items()}
 
 
 def _may_be_drawn(tensor: Any) -> bool:
@@ -132,7 +162,7 @@ def signs_of(buffers: Tensors) -> dict[str, str]:
     return {BUFFER + name: hashlib.sha256(bits.data).hexdigest()[:12] for name, bits in signs.items()}
 
 
-def _digests(tensor: Any) -> str:
+def digests_of(tensor: Any) -> str:
     """The first is of the values as they are held. The others let a bank hold them in 16 bits."""
     held = _ranges.name_of(tensor.dtype)
     digests = {kind: hashlib.sha256() for kind in (held if "16" in held else "float32", *_values.NARROW)}

@@ -14,8 +14,9 @@ from pathlib import Path
 import numpy as np
 
 from sealedsum import _checkpoint, _storable, _tensors
-from sealedsum._backbone import consent_file, hash_of, is_replaced
+from sealedsum._backbone import consent_file, is_replaced
 from sealedsum._records import Model
+from sealedsum._sight import hash_of
 from sealedsum._tensors import Tensors
 from sealedsum.errors import CheckpointError
 

@@ -21,7 +21,7 @@ from sealedsum import _carried, _live
 from sealedsum._bank import Bank
 from sealedsum._carried import Report
 from sealedsum._job import Job
-from sealedsum._loading import state_of
+from sealedsum._loading import state_of, unfolded
 from sealedsum._origin import Origin, OwnHead
 from sealedsum._rounds import LastRoundAbandoned
 from sealedsum._saves import Saves
@@ -107,7 +107,9 @@ class SealedSumCallback(TrainerCallback):
         saved = [line for line in state.log_history if str(line.get(SOURCE)) == self._source]
         last = {**saved[-1], "step": state.global_step} if saved else None
         self._shared = _Resumable(self.bank, kwargs["model"], last, **self._options)
-        if not self._shared.continues:
+        if self._shared.continues:
+            self._shared._live.has_caught_up = True
+        else:
             self._shared._rejoin(self._initial, self._after_round)
         self._reload_overwritten_bases(state)
         self._start = self._shared._together(lambda: self._shared._member.start)
@@ -119,10 +121,8 @@ class SealedSumCallback(TrainerCallback):
         elif saved:  # The rounds so far may have had another length.
             self._began = int(saved[-1][ROUND]) - state.global_step // self._every
         else:
-            latest = self._shared.round - state.global_step // self._every
-            self._began, is_in_doubt = self._shared._together(
-                lambda: self._job.begin(latest, is_newcomer=self._shared.is_newcomer())
-            )
+            done = state.global_step // self._every
+            self._began, is_in_doubt = self._shared._together(lambda: self._shared.begin(self._job, done))
         self._may_be_a_new_job = is_in_doubt and self._until_round is None
         # The rest of such a round's steps would make an update with hardly any training, at full weight.
         self._has_missed_round = bool(
@@ -145,7 +145,7 @@ class SealedSumCallback(TrainerCallback):
         return self._began + self._rounds if self._until_round is None else self._until_round
 
     def _reload_overwritten_bases(self, state: TrainerState) -> None:
-        """This callback's head has the bases of the Trainer's earlier ones, as they were at its last save."""
+        """A head has the bases of the Trainer's earlier callbacks, if it was last saved without them."""
         for other in list(_begun.values()):
             if other._state is state and other._shared.is_overwritten():
                 other._shared._rejoin(other._initial, other._after_round)
@@ -188,6 +188,7 @@ class SealedSumCallback(TrainerCallback):
     def on_train_end(
         self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **kwargs: Any
     ) -> None:
+        self._shared._live.is_running = False
         if self._shared._ranks is None or self._shared._ranks.leads:
             self._job.end(self._began, self._shared.round)
         if self._is_given_up:
@@ -308,17 +309,22 @@ class _Resumable(SharedBase):
 
         return self._despite_lockouts(lambda: Deadline(math.inf).persist(self.bank.name, ask))
 
-    def is_newcomer(self) -> bool:
-        return not self.bank._last_receipt() and not (
-            self._manifest and self.bank.name in self._manifest.banks
-        )
+    def begin(self, job: Job, done: int) -> tuple[int, bool]:
+        """Is `Job.begin`. After a revert, the base is not the round before the next."""
+        manifest = self._follower.manifest
+        is_listed = manifest is not None and self.bank.name in manifest.banks
+        status = self._despite_lockouts(lambda: self._member.rounds.status(Deadline(math.inf)))
+        latest = max([self._reached, *(run[-1] for run in status.discarded)]) - done
+        return job.begin(latest, status.discards, is_newcomer=not (is_listed or self.bank._last_receipt()))
 
     def is_overwritten(self) -> bool:
         return self._together(lambda: self._live.is_overwritten)
 
     def note_save(self, step: int) -> None:
         def note() -> None:
-            Saves(self.bank, self.round).note(step, self._member.irreplaceable(state_of(self._model)))
+            with unfolded(self._model):
+                tensors = self._member.irreplaceable(state_of(self._model))
+            Saves(self.bank, self.round).note(step, tensors)
 
         self._with_the_whole_model(note)
 

@@ -201,14 +201,16 @@ def test_held_out_rows_show_a_base_that_is_near_and_bad(cluster: LocalCluster) -
     assert "held-out rows is 0.32" in restarted._follower.why
 
 
-def test_a_bank_that_has_seen_no_step_calls_no_base_far(cluster: LocalCluster) -> None:
+@pytest.mark.parametrize("joins_at", [2, 3])
+def test_a_newcomer_gets_earlier_rounds_to_compare_with(cluster: LocalCluster, joins_at: int) -> None:
     own, other = cluster.banks()
     for round, steps in enumerate([1, 2, 400], 1):
         for bank in own, other:
             send(bank, round, round - 1, steps)
         other.fetch(round, wait=PATIENCE_S)
-        if round > 1:  # It joins at round 2.
-            assert SharedBase(own, Model(), restore_head=False).catch_up() == own.fetch(round).manifest
+        if round >= joins_at:
+            (shared := SharedBase(own, Model(), restore_head=False)).catch_up()
+    assert (shared.round, shared.declined) == (2 if joins_at == 2 else 0, 3)
 
 
 def test_a_program_may_die_at_each_write_of_a_revert(cluster: LocalCluster, monkeypatch: Any) -> None:
@@ -258,7 +260,7 @@ def test_an_outer_optimizer_goes_back_too(kind: str) -> None:
         revert(cluster, 2)
         shared.run(model.step, until_round=5)
     torch.testing.assert_close(model.base.data, third, rtol=0, atol=1e-3)
-    assert not local.state[model.base]["momentum_buffer"].any()
+    assert not local.state[model.base]
 
 
 def test_a_revert_brings_back_no_head_that_the_bank_has_given_up(cluster: LocalCluster) -> None:

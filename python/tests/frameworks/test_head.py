@@ -14,7 +14,7 @@ from peft import LoraConfig, get_peft_model
 from torch import nn
 
 import sealedsum
-from sealedsum import BadRequest, Bank, CheckpointError, _backbone, _checkpoint
+from sealedsum import BadRequest, Bank, CheckpointError, _checkpoint, _sight
 from sealedsum._backbone import HASH
 from sealedsum._untouched import UNTOUCHED
 from sealedsum.torch import SharedBase, shared_tensors
@@ -135,7 +135,7 @@ def test_freezing_the_head_and_unfreezing_the_rest_loses_nothing(bank: Bank) -> 
 
 
 def test_the_frozen_tensors_are_hashed_once(bank: Bank, monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(_backbone, "hash_of", hashed := Mock(wraps=_backbone.hash_of))
+    monkeypatch.setattr(_sight, "hash_of", hashed := Mock(wraps=_sight.hash_of))
     SharedBase(bank, plain(), shared="base").run(lambda: 1, until_round=3)
     assert (hashed.call_count, saved_names(bank)) == (1, {"head"})
 

@@ -1,6 +1,7 @@
 """What keeps a variance from turning negative leaves other values near zero within the tolerance."""
 
 from dataclasses import replace
+from typing import Any
 
 import numpy as np
 import pytest
@@ -25,7 +26,7 @@ def test_a_buffer_that_is_truly_just_below_zero_is_within_the_tolerance(truth: f
         bank.submit(first, round=1, weight=1, after=0)
         decrypted = {"mean": np.array([2, (truth + noise) * bank.error_bound], np.float32)}
         aggregate = replace(bank.fetch(1, wait=PATIENCE_S), tensors=decrypted)
-        loaded: dict[str, np.ndarray] = {}
+        loaded: dict[str, Any] = {}
         Member(bank, Roles.declared(first, {"mean"}), clip=False, optimizer=None).adopt(
             aggregate, loaded.update
         )

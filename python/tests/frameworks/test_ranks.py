@@ -165,7 +165,7 @@ def judges_on_shards_and_goes_back(rank: int, kit: Path) -> None:
         eventually(lambda: other.status().open_round == 3)
         command("round", "revert", "--kit", kit.parents[1] / "operator", "--to", 1)
     shared.catch_up()
-    assert has_round_1() and not optimizer.state[model.base]["momentum_buffer"].to_local().any()
+    assert has_round_1() and not optimizer.state[model.base]
     assert not play(4, 1.25)
     base = model.base.full_tensor().data
     assert "held-out" in play(5, -8.0) and shared.declined == 5

@@ -1,0 +1,13 @@
+# Bug 654: with two models in one network, updates lie on the disk unencrypted
+
+Status: fixed.
+
+An independent tester of the clients, which was a model, found it at 52238234. All three updates of one model were in the other model's checkpoint and earlier heads, byte for byte.
+
+**The cause.** Each model took every tensor that it did not share for private, and saved it.
+
+**The fix.** A head leaves out what another running loop shares. A note in it says so, and a restart takes those tensors from that model. See [the design](../one-state-for-a-base.md).
+
+**The test.** `test_random_histories.py` searches the checkpoints' folder for each update.
+
+**The cost.** Heads get smaller. A restart reads the other model's last update once.

@@ -1,0 +1,13 @@
+# Bug 655: two callbacks restore the older of two heads
+
+Status: fixed.
+
+An independent tester of the clients, which was a model, found it at 52238234. After a kill at step 19, the private layer had 10 steps, though 18 were saved.
+
+**The cause.** Each model loaded its own copy of the same private layers, and the last callback won.
+
+**The fix.** The saves of one network are numbered. Each loop reads the other models' checkpoints too, and takes the newest values. See [the design](../one-state-for-a-base.md).
+
+**The test.** `test_two_callbacks_go_on_with_the_last_head`, and `test_random_histories.py`.
+
+**The cost.** One more file is read at a start, for each other model.

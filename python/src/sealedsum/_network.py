@@ -1,0 +1,189 @@
+"""One network may train several of the federation's models. It then still has one head.
+
+Each model's checkpoint is a save of that head, since a revert names one model's round. A note in it orders
+the saves, and says which tensors it leaves out, because another model shares them.
+"""
+
+import json
+import time
+from collections.abc import Callable, Container, Iterable
+from contextlib import suppress
+from dataclasses import asdict, dataclass, field, replace
+from pathlib import Path
+
+import numpy as np
+
+from sealedsum import _checkpoint, _tensors
+from sealedsum._bank import Bank
+from sealedsum._checkpoint import Checkpoint
+from sealedsum._first_values import FirstValues
+from sealedsum._last_update import Adopted, LastUpdate
+from sealedsum._records import Model, Status
+from sealedsum._roles import Roles
+from sealedsum._rounds import Rounds
+from sealedsum._storable import EXTRA
+from sealedsum._untouched import UNTOUCHED
+from sealedsum._values import Base
+from sealedsum._waiting import Deadline
+from sealedsum.errors import Abandoned, BadRequest, Expired
+
+NOTE = "network/"
+
+
+@dataclass(frozen=True)
+class Other:
+    """Another model's loop on the same network. Tensors have the names that this loop gives them."""
+
+    model: str
+    round: int
+    shared: frozenset[str]
+    common: dict[str, str]
+    """The tensors that are private to both, each with the other loop's name for it."""
+    is_running: bool
+    has_its_base: bool
+
+
+@dataclass(frozen=True)
+class Note:
+    order: int = 0
+    """A later save has a larger one."""
+    rounds: dict[str, int] = field(default_factory=dict)
+    """For each other model, the round beside whose base the head was trained."""
+    left_out: dict[str, str] = field(default_factory=dict)
+    """The model that shares each tensor which the checkpoint lacks for that reason."""
+    common: dict[str, dict[str, str]] = field(default_factory=dict)
+    """Each other model's `Other.common`."""
+
+    @classmethod
+    def of(cls, saved: Checkpoint | None) -> "Note":
+        return cls(**json.loads(saved.tensors[NOTE].tobytes())) if saved and NOTE in saved.tensors else cls()
+
+    def as_tensors(self) -> Model:
+        return {NOTE: np.frombuffer(json.dumps(asdict(self)).encode(), np.uint8)} if self.rounds else {}
+
+
+class Network:
+    def __init__(self, bank: Bank, roles: Roles) -> None:
+        self._bank, self._roles, self.note = bank, roles, Note()
+        self.others: Callable[[], list[Other]] = list
+        """Returns the other loops that this process has on the network now."""
+
+    def _bank_of(self, model: str) -> Bank:
+        state = self._bank.checkpoint.parent.parent
+        return Bank(self._bank.kit, model=model, state_dir=state, progress=False)
+
+    def _saves(self, note: Note) -> list[tuple[str, Checkpoint]]:
+        """Returns the other models' checkpoints, the oldest save first."""
+        found = ((one, _checkpoint.read(self._bank.checkpoint.with_stem(one))) for one in note.common)
+        return sorted(((one, saved) for one, saved in found if saved), key=lambda s: Note.of(s[1]).order)
+
+    def newest(self, own: Checkpoint, private: Container[str]) -> Checkpoint:
+        """Returns a model's checkpoint, with whatever another model has saved of the head since."""
+        self.note = Note.of(own)
+        note, tensors = self._present(self.note), dict(own.tensors)
+        for model, saved in self._saves(note):
+            if (theirs := Note.of(saved)).order <= self.note.order:
+                continue
+            names = {name: other for name, other in note.common[model].items() if name in private}
+            for name in (name for name in names if names[name] in saved.tensors):
+                tensors[name] = saved.tensors[names[name]]
+                if UNTOUCHED + _tensors.plain_name(names[name]) not in saved.tensors:
+                    tensors.pop(UNTOUCHED + _tensors.plain_name(name), None)
+            if all(name == other for name, other in names.items()):
+                tensors |= {
+                    n: saved.tensors[n] for n in tensors if n.startswith(EXTRA) and n in saved.tensors
+                }
+            rounds = {one: n for one, n in theirs.rounds.items() if one != self._bank.model}
+            self.note = replace(note, order=theirs.order, rounds=note.rounds | rounds | {model: saved.round})
+        return Checkpoint(own.round, tensors)
+
+    def _present(self, note: Note) -> Note:
+        others = self.others()
+        rounds = {one.model: one.round or note.rounds.get(one.model, 0) for one in others}
+        common = {one.model: one.common for one in others}
+        return replace(note, rounds=note.rounds | rounds, common=note.common | common)
+
+    def shared_now(self) -> dict[str, str]:
+        """Returns the model of each tensor that a running loop shares."""
+        return {name: one.model for one in self.others() if one.is_running for name in one.shared}
+
+    def next_note(self, private: Container[str], *, has_trained: bool) -> Note:
+        """A tensor whose loop has ended or never came is private again, once this loop trains."""
+        left_out = ({} if has_trained else self.note.left_out) | self.shared_now()
+        left_out = {name: model for name, model in left_out.items() if name in private}
+        return self.ordered(replace(self._present(self.note), left_out=left_out))
+
+    def ordered(self, note: Note) -> Note:
+        """The clock orders the saves of programs that each train only some of the models."""
+        folder = self._bank.checkpoint.parent
+        _last_order[folder] = max(time.time_ns(), self.note.order + 1, _last_order.get(folder, 0) + 1)
+        present = self._present(note)
+        rounds = dict.fromkeys(present.rounds, 0) | note.rounds
+        return Note(_last_order[folder], rounds, note.left_out, present.common)
+
+    def note_added(self, absent: Iterable[str]) -> None:
+        """Finds those of some tensors that a new shape has added to another model."""
+        missing, found = set(absent) - self.note.left_out.keys(), self.shared_now()
+        if missing - found.keys():
+            found |= self.in_layouts(self.note.rounds)
+        added = {name: model for name, model in found.items() if name in missing}
+        self.note = replace(self.note, left_out=self.note.left_out | added)
+
+    def in_layouts(self, models: Iterable[str]) -> dict[str, str]:
+        """Returns the model of each tensor that one of some models shares, whether its loop runs or not."""
+        found: dict[str, str] = {}
+        for model in models:
+            with suppress(BadRequest):  # The model has been removed.
+                (bank := self._bank_of(model)).refresh()
+                found |= dict.fromkeys(self._roles.own_names(bank.layout).values(), model)
+        return found
+
+    def bases_in(self, note: Note, names: Iterable[str], deadline: Deadline) -> Base:
+        """Returns the bases that had some tensors of a head, as they were when that was saved."""
+        bases = Base()
+        for model in {note.left_out[name] for name in names if name in note.left_out}:
+            bank = self._bank_of(model)
+            aggregate = Rounds(bank).earlier(note.rounds[model], deadline)
+            bases |= FirstValues(bank).kept() | (aggregate.without_local().tensors if aggregate else {})
+        return bases
+
+    def parts_of_others(self, restored: Container[str], deadline: Deadline) -> Base:
+        """Returns what the head leaves out and no loop has loaded, since a program may evaluate before."""
+        loaded = {one.model for one in self.others() if one.has_its_base}
+        left_out, parts = self.note.left_out, Base()
+        for model in sorted(set(left_out.values()) - loaded):
+            known = _last_values(self._bank_of(model), deadline)
+            for name, own in self._roles.own_names(known).items():
+                if known[name].shape == _tensors.shape(self._roles.tensors[own]):
+                    parts |= dict.fromkeys([own, *self._roles.ties[own]], known[name])
+        return {name: values for name, values in parts.items() if name in left_out and name not in restored}
+
+    def judge_of_heads(self, deadline: Deadline) -> Callable[[Checkpoint], bool]:
+        """Returns a test of whether a head was trained beside a discarded base of another model."""
+        statuses: dict[str, Status | None] = {}
+
+        def discards(model: str, round: int) -> bool:
+            if model not in statuses:
+                statuses[model] = None
+                with suppress(BadRequest):  # The model has been removed.
+                    statuses[model] = deadline.persist(self._bank.name, self._bank_of(model)._whole_status)
+            return (status := statuses[model]) is not None and status.discards(round)
+
+        return lambda head: any(discards(*one) for one in Note.of(head).rounds.items())
+
+
+_last_order: dict[Path, int] = {}
+"""For each state folder, so that a clock which goes back does not reorder one program's saves."""
+
+
+def _last_values(bank: Bank, deadline: Deadline) -> Base:
+    """Leaves out the tensors that no round has given yet, whose first values the program has just made."""
+    if not (adopted := Adopted(bank).read()) or not adopted.round:
+        return {}
+    given = {tensor["name"] for tensor in bank._last_heard(adopted.round)["model"]}
+    if last := LastUpdate(bank).read():
+        return {name: values for name, values in last.tensors.items() if name in given}
+    with suppress(Expired, Abandoned):
+        base = bank.fetch(adopted.round, wait=deadline.left()).tensors
+        return {name: base[name] for name in given if not _tensors.is_statistic(name)}
+    return {}
