@@ -12,6 +12,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/client"
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
+	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 )
@@ -29,12 +30,32 @@ func TestExampleRunsFromAnotherModule(t *testing.T) {
 	must.Do(os.CopyFS(dir, os.DirFS("../examples/go-bank")))
 	must.Do(os.WriteFile(filepath.Join(dir, "go.mod"), []byte(goMod), 0o644))
 	must.Do(os.WriteFile(filepath.Join(dir, "go.sum"), must.Get(os.ReadFile("../go.sum")), 0o644))
-	run := exec.CommandContext(t.Context(), "go", "run", "-trimpath", ".", c.BankKit(0))
-	run.Dir, run.Env = dir, append(os.Environ(), "GOWORK=off")
-	out, err := run.CombinedOutput()
-	if err != nil || !strings.Contains(string(out), "the average of 4 banks begins with 0.1") {
-		t.Errorf("%v\n%s", err, out)
+	takePart := func() {
+		run := exec.CommandContext(t.Context(), "go", "run", "-trimpath", ".", c.BankKit(0))
+		run.Dir, run.Env = dir, append(os.Environ(), "GOWORK=off")
+		out, err := run.CombinedOutput()
+		if err != nil || !strings.Contains(string(out), "the average of 4 banks begins with 0.1") {
+			t.Fatalf("%v\n%s", err, out)
+		}
 	}
+	takePart()
+
+	ctx, operator := clustertest.Context(t), clustertest.Operator(t, c)
+	play := func(n uint64, banks ...int) {
+		for _, i := range banks {
+			bank := clustertest.Bank(t, c, i)
+			values := make([]float32, bank.Parameters())
+			values[1] = float32(n)
+			must.Get(bank.OpenRound(ctx))
+			must.Get(bank.SubmitAfter(ctx, n, 1, 1, values))
+		}
+	}
+	play(2, 0, 1, 2, 3)
+	must.Get(clustertest.Bank(t, c, 0).Fetch(ctx, 2, clustertest.Patience))
+	must.Get(clustertest.Bank(t, c, 0).OpenRound(ctx))
+	must.Get(operate.Order(ctx, operator, must.Get(operate.Reversion(ctx, operator, 1))))
+	play(4, 1, 2, 3)
+	takePart()
 }
 
 // Another module could not name an internal type, nor rely on it.

@@ -75,7 +75,11 @@ const outlineEnd, typesEnd, valuesEnd = 11, 16, 28
 // Its sizes are added to the end of the outline's hash, which hides them from the nodes. Each has two bytes.
 const sizesStart, sizesTolerance = 5, 16
 
-var withSizes = regexp.MustCompile(`^((?:[0-9a-f]{64}/){2}[0-9a-f]{64})/([0-9a-f]{12})0*$`)
+var withSizes = regexp.MustCompile(`^((?:[0-9a-f]{64}/){2}[0-9a-f]{64})/([0-9a-f]{12})0*(?:/([0-9a-f]{64}))?$`)
+
+// A start with sizes may end with the plain digest of the same weights. The end of its types' hash then gives way to
+// the bytes that follow typesEnd in the tag of a bank which names only that digest.
+const digestStart = 13
 
 // foreign ends the tag of a start that is not the founder's. A bank that signs no tag has the founder's.
 const foreign = "away"
@@ -89,9 +93,9 @@ func keyedHash(key *ckks.Key, text string) []byte {
 
 func (s start) under(key *ckks.Key) round.Hash {
 	hash := func(part string) []byte { return keyedHash(key, "start "+part) }
-	name, sizes := s.name, []byte(nil)
+	name, digest, sizes := s.name, "", []byte(nil)
 	if parts := withSizes.FindStringSubmatch(name); parts != nil {
-		name = parts[1]
+		name, digest = parts[1], parts[3]
 		sizes, _ = hex.DecodeString(parts[2])
 	}
 	outline, rest, _ := strings.Cut(name, "/")
@@ -100,6 +104,9 @@ func (s start) under(key *ckks.Key) round.Hash {
 	for i := 0; i < len(sizes); i += 2 {
 		slot := tag[sizesStart+i:]
 		binary.BigEndian.PutUint16(slot, binary.BigEndian.Uint16(slot)+binary.BigEndian.Uint16(sizes[i:]))
+	}
+	if digest != "" {
+		copy(tag[digestStart:typesEnd], hash(digest)[typesEnd:])
 	}
 	if s.isForeign {
 		copy(tag[valuesEnd:], foreign)
@@ -115,10 +122,13 @@ func areAlike(a, b round.Hash) bool {
 		end = meaningsStart
 	}
 	agree := func(from, to int) bool { return bytes.Equal(a[from:to], b[from:to]) }
+	hasDigest := func(a, b round.Hash) bool { return bytes.HasPrefix(b[typesEnd:], a[digestStart:typesEnd]) }
 	switch {
 	case a == record.AsQuestion(a) || b == record.AsQuestion(b):
 		return agree(0, end)
-	case agree(outlineEnd, typesEnd):
+	case hasDigest(a, b) || hasDigest(b, a):
+		return true
+	case agree(outlineEnd, digestStart):
 		return agree(0, sizesStart) && agree(typesEnd, end)
 	}
 	for i := sizesStart; i < outlineEnd; i += 2 {

@@ -39,8 +39,8 @@ func takePart(ctx context.Context, kit string) error {
 		return err
 	}
 	var base uint64 // The initial weights are round 0.
-	if latest, err := bank.Fetch(ctx, client.Latest, 0); err == nil {
-		base = latest.Manifest.Round
+	if last, err := bank.FetchBase(ctx, 0); err == nil { // After a revert, that is not the latest round.
+		base = last.Manifest.Round
 	} else if !errors.Is(err, client.ErrNotPublished) {
 		return err
 	}

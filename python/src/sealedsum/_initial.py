@@ -96,8 +96,15 @@ def trained(tensors: Mapping[str, T]) -> dict[str, T]:
     }
 
 
-def read(path: str | os.PathLike[str], wanted: Mapping[str, tuple[int, ...]]) -> Base:
-    """Returns the base in a safetensors file, or in a folder of them. It may have other tensors too."""
+def read(
+    path: str | os.PathLike[str],
+    wanted: Mapping[str, tuple[int, ...]],
+    aliases: Mapping[str, str] | None = None,
+) -> Base:
+    """Returns the base in a safetensors file, or in a folder of them. It may have other tensors too.
+
+    The aliases give the wanted name of each tensor that a library saves under another.
+    """
     places: dict[str, tuple[Path, int, str, Any]] = {}
     try:
         for prefix, shard in _files(Path(path).expanduser(), wanted):
@@ -107,6 +114,10 @@ def read(path: str | os.PathLike[str], wanted: Mapping[str, tuple[int, ...]]) ->
                     places[prefix + name] = shard, file.tell(), name, fields
     except (safetensors.SafetensorError, OSError, ValueError, KeyError) as error:
         raise BadRequest(f"cannot read the initial weights in {path}: {error}") from error
+    lacking = wanted.keys() - _tensors.find_some(wanted, places).keys()
+    places |= {
+        name: places[saved] for saved, name in (aliases or {}).items() if name in lacking and saved in places
+    }
     found = _tensors.find(wanted, places, missing=f"is not in {path}")
     return dict(_tensors.to_layout({name: _in_file(*places[own]) for name, own in found.items()}, wanted))
 

@@ -216,7 +216,21 @@ def _pretrained_names(module: Any, tensors: Tensors) -> dict[str, list[str]]:
     """Transformers saves a model that has no head without the prefix that it has under one."""
     prefix = getattr(module, "base_model_prefix", "") + "."
     short = {name.removeprefix(prefix): name for name in tensors if name.startswith(prefix)}
-    return {name: [own, name] if name in tensors else [own] for name, own in short.items()}
+    names = {name: [own, name] if name in tensors else [own] for name, own in short.items()}
+    for saved, own in _saved_names(module, tensors).items():
+        names |= {name: [own] for name in (saved, saved.removeprefix(prefix)) if name not in tensors}
+    return names
+
+
+def _saved_names(module: Any, tensors: Tensors) -> dict[str, str]:
+    """Transformers 5 renames some models' tensors when it saves them. Those that it splits are left out."""
+    to_saved = getattr(sys.modules.get("transformers.core_model_loading"), "revert_weight_conversion", None)
+    if to_saved is None or not hasattr(module, "base_model_prefix"):
+        return {}
+    blanks = {name: sys.modules["torch"].empty(one.shape, device="meta") for name, one in tensors.items()}
+    own = {id(blank): name for name, blank in blanks.items()}
+    saved = to_saved(module, blanks)
+    return {name: own[id(blank)] for name, blank in saved.items() if own.get(id(blank), name) != name}
 
 
 def is_parameter(tensor: Any) -> bool:

@@ -1,13 +1,15 @@
 """One rule says whether a frozen tensor has changed, and one what is pinned. Right programs pass both."""
 
+from contextlib import nullcontext
 from pathlib import Path
+from subprocess import CalledProcessError
 from typing import Any
 
 import numpy as np
 import pytest
 import torch
 from torch import nn
-from transformers import MistralConfig, MistralModel
+from transformers import MistralConfig, MistralModel, ViTConfig, ViTModel
 
 import sealedsum
 from sealedsum import BadUpdate
@@ -124,3 +126,38 @@ def test_settings_that_are_off_and_those_of_a_second_tower_are_compared() -> Non
         for name, value in {"sliding_window": 2, "hidden_act": "relu", "gate": np.pi}.items():
             with pytest.raises(BadUpdate, match=name):
                 SharedBase(cluster.banks()[0], towers(**{name: value}))
+
+
+@pytest.mark.parametrize("is_same", [True, False])
+def test_a_loop_is_compared_with_a_bank_that_names_its_start_by_the_digest(is_same: bool) -> None:
+    with sealedsum.local_cluster(shared_tensors(network()), banks=2) as cluster:
+        (own, other), base = cluster.banks(), shared_tensors(network())
+        base["first.bias"][0] += 0 if is_same else 1e-3
+        other.submit(base, round=1, after=0, weight=1, start=sealedsum.digest_of(base), wait=PATIENCE_S)
+        shared = SharedBase(own, model := network())
+        model.get_parameter("first.bias").data += 0.01
+        with nullcontext() if is_same else pytest.raises(BadUpdate, match="another start"):
+            shared.exchange(weight=1, wait=PATIENCE_S)
+
+
+def saved_vit(folder: Path) -> ViTModel:
+    """Its tensors have other names in the folder."""
+    sizes: Any = {"hidden_size": 8, "intermediate_size": 8, "num_hidden_layers": 1, "num_attention_heads": 2}
+    ViTModel(config := ViTConfig(image_size=16, **sizes)).save_pretrained(folder)
+    return ViTModel(config)
+
+
+@pytest.mark.parametrize("is_founded_live", [False, True])
+def test_a_saved_folder_fits_the_model_that_it_loads_to(is_founded_live: bool, tmp_path: Path) -> None:
+    model, loaded = saved_vit(tmp_path), ViTModel.from_pretrained(tmp_path)
+    with sealedsum.local_cluster(shared_tensors(loaded) if is_founded_live else tmp_path, banks=2) as cluster:
+        SharedBase(cluster.banks()[0], model).catch_up(initial=tmp_path)
+    torch.testing.assert_close(model.state_dict(), loaded.state_dict(), rtol=0, atol=0)
+
+
+@pytest.mark.xfail(strict=True, raises=CalledProcessError, reason="the rest of bug 680")
+def test_the_command_takes_the_folder_of_a_model_that_was_founded_live(tmp_path: Path) -> None:
+    saved_vit(tmp_path)
+    with sealedsum.local_cluster(shared_tensors(ViTModel.from_pretrained(tmp_path)), banks=2) as cluster:
+        eventually(lambda: cluster.banks()[0].status().open_round)
+        command("submit", "--kit", cluster.kits[0], "--round=1", "--after=0", "--weight=1", tmp_path)
