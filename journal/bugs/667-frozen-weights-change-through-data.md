@@ -6,7 +6,7 @@ An independent tester of the clients, which was a model, found it at 52238234. A
 
 **The cause.** The comparison with the founder's record ran again only if PyTorch's count of writes had changed. The head had a better rule.
 
-**The fix.** Both use `Sight`, which also adds up the bits and samples them. See [the design](../one-state-for-a-base.md).
+**The fix.** Both use `Sight`, which also adds up the bits and samples them. A script of Flower or FLARE returns only arrays, so a change there still counts as unfreezing. See [the design](../one-state-for-a-base.md).
 
 **The test.** `test_a_change_through_data_is_refused_and_a_restart_mends_it`.
 

@@ -66,7 +66,7 @@ class Backbone:
         """Returns the tensors that the program is to make again at its next start."""
         self._altered = {name for name, sight in self._sights.items() if not sight.fits(model[name])}
         for name in self._altered:
-            if name not in self.founders or is_trained(model[name]):
+            if name not in self.founders or not is_frozen(model[name]):
                 del self._sights[name]
         return set(self._sights)
 
@@ -145,5 +145,6 @@ def is_replaced(name: str) -> bool:
     return "original_module" in name.split(".")
 
 
-def is_trained(tensor: Any) -> bool:
-    return bool(getattr(tensor, "requires_grad", False))
+def is_frozen(tensor: Any) -> bool:
+    """An array does not say so. If another framework's script has changed one, it may have unfrozen it."""
+    return getattr(tensor, "requires_grad", None) is False

@@ -69,8 +69,8 @@ def test_a_tree_costs_one_round(expected):
     assert expected[1] <= 12 + 3 + 13
 
 
-def test_a_restart_before_a_submit_or_a_fetch_gives_the_same_model(tmp_path, expected):
-    for call in [*range(8), *range(8, 2 * expected[1] - 8, 3), *range(2 * expected[1] - 8, 2 * expected[1])]:
+def test_a_restart_before_any_submit_or_fetch_gives_the_same_model(tmp_path, expected):
+    for call in range(2 * expected[1]):
         cluster = PlayedCluster(tmp_path / str(call), 3)
         crash_at(cluster.banks[call % 3], call)
         assert at_each(cluster.banks, usual) == [expected[0]] * 3, call
