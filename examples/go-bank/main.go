@@ -38,7 +38,7 @@ func takePart(ctx context.Context, kit string) error {
 	if err != nil {
 		return err
 	}
-	var base uint64 // The initial weights are round 0.
+	var base uint64                                      // The initial weights are round 0.
 	if last, err := bank.FetchBase(ctx, 0); err == nil { // After a revert, that is not the latest round.
 		base = last.Manifest.Round
 	} else if !errors.Is(err, client.ErrNotPublished) {
