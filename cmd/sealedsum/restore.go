@@ -269,6 +269,9 @@ func (r *restoration) effects(w *policy.Warrant) []string {
 	for _, state := range r.meant(w) {
 		if state.Base != 0 {
 			effects = append(effects, fmt.Sprintf("So the restore will %s.", state.RevertOrder()))
+		} else if state.LacksBase {
+			effects = append(effects, fmt.Sprintf("THE RESTORE WILL WAIT, since model %s was reverted, and the backup has "+
+				"none of its rounds.", cmp.Or(state.Model, policy.FirstModel)))
 		}
 	}
 	return effects

@@ -12,4 +12,9 @@ An independent tester of the operator's tools found it at 52238234. It is a wron
 
 **The test.** `TestRandomRestores`, and `TestRecovery/what-the-operators-last-meant`.
 
-**The cost.** A bank that runs 0.1.0 refuses the one round after such a revert, since it does not see that an operator has signed for it.
+**The cost.** With key holders, an update from a lost round is refused only once it has been sent.
+
+**The attack.** An independent tester of the fixes found two faults.
+
+- With key holders, banks with 0.1.0 refused every round after such a revert, since nodes named the round before as `reverted_to`. Nodes now leave that out there, and go by the lost round that each update names.
+- If the backup had no round of a model, its revert was dropped, and the poison returned. No order can name the initial weights, so the restore now waits, and says what to do. The script `a-revert-of-a-model-with-no-round-in-the-backup` tests that.

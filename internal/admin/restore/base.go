@@ -3,7 +3,9 @@ package restore
 // The base and the pins name rounds and snapshots, so their orders are worked out afresh from what the cluster has now.
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -15,6 +17,11 @@ import (
 
 // setBase reports whether the base is settled, or waits only for a second operator.
 func (j *job) setBase(ctx context.Context) bool {
+	if j.meant.LacksBase {
+		j.report.Leave(fmt.Sprint("have every bank start model ", cmp.Or(j.meant.Model, policy.FirstModel),
+			" again from its initial weights, and then resume by hand, or remove that model"),
+			"it was reverted, and banks would go on from a discarded round", !j.isResumed)
+	}
 	if j.meant.Base == 0 {
 		return true
 	}

@@ -22,6 +22,9 @@ type State struct {
 	// Base is the round from which banks must train, or 0 if no revert is lost. It may be the backup's own base, since
 	// banks would otherwise go on from a lost round, which the revert may have discarded.
 	Base round.Number
+	// LacksBase is set if a revert is lost, and the backup has no round. No order can then keep banks from going on
+	// from a round that the revert has discarded.
+	LacksBase bool
 	// FormerBases are what a kit that has seen fewer of the reverts takes for the base.
 	FormerBases []round.Number
 	// Pins has the backup's rounds that were pinned or freed since, and whether each is to be pinned.
@@ -49,6 +52,7 @@ func Meant(model string, backup *policy.Snapshot, lost []Order, out round.Revoca
 			}
 			reverts = append(reverts, policy.Revert{To: o.Revert, From: o.At.Newest + 1})
 			s.Base = lastAncestorIn(backup, reverts)
+			s.LacksBase = s.Base == 0
 		case o.Pin != nil:
 			s.Pins[o.Pin.Round] = true
 		case o.Unpin != 0:
@@ -61,7 +65,9 @@ func Meant(model string, backup *policy.Snapshot, lost []Order, out round.Revoca
 		}
 	}
 	for _, o := range lost {
-		if o.Revert > backup.Head.Latest {
+		if o.Revert != 0 && s.LacksBase {
+			s.leaveOut(o, "the backup has no round of that model")
+		} else if o.Revert > backup.Head.Latest {
 			s.leaveOut(o, fmt.Sprintf("that round is lost, so banks train from round %d", s.Base))
 		} else if o.Revert != 0 && o.Revert != s.Base {
 			s.leaveOut(o, "a later revert has taken its place")
