@@ -236,6 +236,7 @@ Entries are not updated when later work changes a figure or [a word](places.md#o
 | [exact-sums](exact-sums.md) | whole numbers through the compact profile, with no error |
 | [boosted-trees](boosted-trees.md) | XGBoost's trees at one sum each: bins, the compiled kernel, accuracy, speed and limits |
 | [what-histograms-show](what-histograms-show.md) | two attacks on single customers, and the noise, clipping and floor that stop them |
+| [trees-on-rare-fraud](trees-on-rare-fraud.md) | counts of rows, limits that no single row decides, and grouped bins, on 120 generated tables |
 | [jobs-of-trees](jobs-of-trees.md) | members, restarts and trials without an operator, from masks and a roll call |
 | [statistics](statistics.md) | moments and quantiles with no known range, mixed questions, and metrics in Flower and FLARE |
 | [privacy-budget](privacy-budget.md) | an account for Opacus that no restart can reset, and whose noise no shared seed can predict |

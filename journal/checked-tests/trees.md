@@ -19,3 +19,16 @@ A model that wrote none of these changes has read them. The first two rows are a
 
 - `train_together` in `played_cluster.py`, and `train` in `test_trees.py`, now pass `feature_names`, since an array without them is refused.
 - The played cluster closes a round once a job's members are in, as the real one now does.
+
+## Counts of rows, and grouped bins
+
+These came with [the fixes for rare fraud](../trees-on-rare-fraud.md). Nobody else has checked them yet.
+
+| test | change | why |
+| --- | --- | --- |
+| `test_what_histograms_show.py` | A row counts as exposed at 60 bits, which is what ten of 64 bins were. There is a third attack, and a table with an outlier | A slot can now hold up to four bins, and says so much less. With one bin in a slot, the measure is the old one |
+| `test_a_total_is_random_if_it_lacks_a_member_or_its_reader_is_not_one` | It takes all cells between the tag and the sign, and one more round | Spare cells are no longer zeros |
+| `test_a_total_that_outgrows_its_unit_is_summed_again` | It makes the first unit too fine through another function | The old one is gone |
+| `TestTheBestSplitKeepsTheRules` | The noise is given as a deviation, and not as a variance with its handicap | `Rules` has changed |
+
+The case of swapped columns is back, in `test_an_array_with_swapped_columns_is_refused_and_can_be_put_right`.

@@ -28,7 +28,7 @@ const enclosed = "SEALEDSUM_NEAR_SITES"
 
 var (
 	banks  = flag.Int("banks", 30, "how many kits to deal")
-	cells  = flag.Int("cells", 192_792, "the size of the model; by default that of sealedsum.trees.layout()")
+	cells  = flag.Int("cells", 196_872, "the size of the model; by default that of sealedsum.trees.layout()")
 	binary = flag.String("sealedsumd", "bin/sealedsumd", "the node's program")
 )
 

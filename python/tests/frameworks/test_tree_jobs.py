@@ -282,6 +282,18 @@ def test_jobs_that_share_a_bank_take_turns(tmp_path, expected, monkeypatch, late
     assert one == two == [cards] and four == five == [wires]
 
 
+def test_a_bank_that_names_no_members_waits_for_a_quorum_of_its_own_job(tmp_path, expected, monkeypatch):
+    monkeypatch.setattr("sealedsum.trees._rollcall.QUIET_S", 0.2)
+    cluster = PlayedCluster(tmp_path, 6, quorum=3, deadline=0.3)
+    names = [bank.name for bank in cluster.banks]
+
+    def program(bank, i):
+        eventually(lambda: i in (0, 3, 4) or cluster.open > 4)
+        return usual(bank, i % 3, **({"join_for": 0} if i < 3 else {"job": "named", "members": names[3:]}))
+
+    assert at_each(cluster.banks, program) == [expected[0]] * 6
+
+
 def test_banks_that_call_two_jobs_in_opposite_orders_are_told(tmp_path):
     banks = PlayedCluster(tmp_path, 4, quorum=3, deadline=0.3).banks
     names = [bank.name for bank in banks]

@@ -10,7 +10,7 @@ from sklearn.metrics import average_precision_score, roc_auc_score
 
 from played_cluster import PlayedCluster, at_each, train_together
 from sealedsum import BadUpdate, MixedQuestions, Terms
-from sealedsum.trees import _boosting, layout, train
+from sealedsum.trees import _boosting, _scales, layout, train
 
 BINARY = {"objective": "binary:logistic"}
 
@@ -215,6 +215,26 @@ def test_an_array_with_swapped_columns_is_refused_and_can_be_put_right(tmp_path,
         )
     assert all(isinstance(one, Terms) for one in call_with_arrays(banks[1:], tables[1:], members=names[1:]))
     assert all(isinstance(one, xgboost.Booster) for one in call_with_arrays(banks, tables, members=names))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="bug 697: the counts are the same in either order"
+)
+def test_swapped_columns_with_one_distribution_are_refused(banks):
+    tables, names = [normal(2000, seed)[0] for seed in range(3)], list("abcd")
+    given = [tables[0][list("bacd")].to_numpy(), *(table.to_numpy() for table in tables[1:])]
+    results = at_each(
+        banks, lambda bank, i: train(bank, {}, given[i], tables[i].a, "j", 1, feature_names=names)
+    )
+    assert all(isinstance(result, MixedQuestions) for result in results)
+
+
+def test_later_counts_of_the_gradients_show_no_single_row(banks, monkeypatch):
+    x, counts, of = normal(3000, 1)[0], [], _scales.Scale.of
+    monkeypatch.setattr(_scales.Scale, "of", lambda sizes: counts.append(sizes) or of(sizes))
+    train_together(banks, {}, x, x.a.mask(x.index == 0, 1e4), num_boost_round=3)
+    last = counts[-1].reshape(-1, _scales.STEPS)
+    assert not last[:, _scales.EDGES > 100].any() and last[:, :400].std() > 1
 
 
 def test_banks_with_other_customers_are_not_taken_for_swapped(banks):

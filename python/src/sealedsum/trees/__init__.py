@@ -23,7 +23,7 @@ if TYPE_CHECKING:
 
 __all__ = ["Progress", "layout", "train"]
 
-_LEAST_CELLS, _CELLS_OF_TOTALS = 8000, 2 * _metrics.STEPS + 4 * _scales.STEPS + 200
+_LEAST_CELLS, _CELLS_OF_TOTALS = 8000, 2 * _metrics.STEPS + 8 * _scales.STEPS + 200
 
 
 def layout(

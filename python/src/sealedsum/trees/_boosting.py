@@ -27,6 +27,8 @@ from sealedsum.trees._tree import Tree
 
 HEADROOM = 4
 """If the gradients grow by more than this in a step, its sum is sent again in a coarser unit."""
+PARTS_OF_A_ROW = 256
+"""Counts with noise are sent in so fine a unit that each of many members' noise outlasts the rounding."""
 SPARE = -1
 """The descent of rows through a finished tree."""
 
@@ -50,7 +52,7 @@ class Model:
         self.trees: list[Tree] = []
         self.scales: list[Scale] = []
         """Those of each round."""
-        self.sizes = sizes
+        self.sizes: Floats = sizes.astype(np.float64)
         """The counts of the gradients by their size, as `Scale.of` takes them."""
         self.reach = np.zeros(3)
         """No total of the last step could have been larger."""
@@ -278,7 +280,8 @@ class Trainer:
                 )
 
     def _sum(self, sums: Sums, parts: list[_Part], sizes: Cells, scored: Floats | None) -> None:
-        model, rows = self.model, self.model.start.census.rows * self.model.objective.outputs
+        model = self.model
+        most_rows = PARTS_OF_A_ROW * (model.start.census.rows * model.objective.outputs + 100)
         own = np.concatenate([np.zeros((0, 3)), *self._with_noise(parts)])
         losses, counts = np.split(
             np.zeros(0) if scored is None else scored, [1 + len(_metrics.names(model.objective))]
@@ -287,7 +290,7 @@ class Trainer:
         count_unit = sums.unit_for(model.start.valid_weight)
         exact = [
             sums.to_digits(np.concatenate([reach, losses])),
-            sums.to_counts(sizes, rows),
+            sums.to_counts(np.rint(PARTS_OF_A_ROW * self._hidden(sizes)).astype(np.int64), most_rows),
             np.rint(counts / count_unit).astype(np.int64),
         ]
         most = np.maximum(model.reach, [*_scales.totals_of(model.sizes), model.start.census.rows])
@@ -300,8 +303,8 @@ class Trainer:
             if (all_reach / units + len(sums.members) < sums.limit).all():  # So no total has wrapped around.
                 break
             most = np.maximum(most, all_reach)
-        sizes = sums.from_counts(sizes, rows)
-        model.reach, model.sizes = all_reach, np.concatenate([model.sizes[: -len(sizes)], sizes])
+        counted = sums.from_counts(sizes, most_rows) / PARTS_OF_A_ROW
+        model.reach, model.sizes = all_reach, np.concatenate([model.sizes[: -len(counted)], counted])
         seen = hashlib.sha256(model.seen.encode() + model.sizes.tobytes() + units.tobytes())
         seen.update(cells.data)
         model.seen = seen.hexdigest()
@@ -313,6 +316,14 @@ class Trainer:
         ends = np.cumsum([len(part.own) for part in parts], dtype=np.intp)
         for part, total in zip(parts, np.split(cells.reshape(-1, 3) * units, ends), strict=False):
             part.take(np.sqrt(np.square(self._loudness * part.scale) + rounding), total)
+
+    def _hidden(self, sizes: Cells) -> Floats:
+        """More noise than one row's would make crowds of its own."""
+        model, noise = self.model, self.model.settings.noise
+        if not noise:
+            return sizes.astype(np.float64)
+        draws = self._random(f"sizes {model.step} {model.seen}").standard_normal(len(sizes))
+        return _scales.hidden(sizes, model.sizes[-len(sizes) :], draws * (self._share / max(noise, 1)))
 
     def _with_noise(self, parts: list[_Part]) -> Iterator[Floats]:
         random = self._random(f"noise {self.model.step} {self.model.seen}")

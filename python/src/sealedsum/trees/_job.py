@@ -14,6 +14,7 @@ from sealedsum.trees import _first_format, _rollcall, _start, _verdict
 from sealedsum.trees._boosting import Model, Trainer
 from sealedsum.trees._folder import FORMAT, Folder, Record
 from sealedsum.trees._kernel import TRAINING, VALIDATION, Floats, Kernel
+from sealedsum.trees._masks import Sums
 from sealedsum.trees._objectives import Objective
 from sealedsum.trees._rounds import OVER, RUNNING, Interrupted, Rounds, listed
 from sealedsum.trees._rows import Rows
@@ -68,7 +69,6 @@ class Job:
         return model
 
     def _go_on(self, kernel: Kernel, report: Callable[[Model], None]) -> Model:
-        self._check_quorum(self._joining.members)
         setbacks, furthest = 0, 0
         while True:
             agreement, record = self._meet(is_first=not setbacks)
@@ -81,11 +81,6 @@ class Job:
                 )
                 if setbacks == MOST_SETBACKS:
                     raise self._stuck(interrupted) from interrupted
-            except _start.Misplaced:
-                # The members may call again with their columns put right, but their rows have been summed.
-                Folder(self._bank, f"{record.job}, refused for {record.members}").write(record)
-                self._folder.forget()
-                raise
 
     def _recall(self, record: Record) -> Model | None:
         """Checks that the call is the one that began the job. Returns the model if no member needs more."""
@@ -120,6 +115,7 @@ class Job:
     def _meet(self, is_first: bool) -> tuple[_rollcall.Agreement, Record]:
         """A bank is bound to its call only once all members agree, so that it can put a mistake right."""
         record, joining = self._folder.record(), self._joining
+        self._check_quorum(record.members if record else joining.members)
         call = _rollcall.Call(
             self._terms,
             self._rows.schema.described(),
@@ -134,7 +130,6 @@ class Job:
         try:
             agreement = _rollcall.meet(self._rounds, call, is_first)
             members, all_rows = agreement.sums.members, int.from_bytes(agreement.all_rows[:8], "big") >> 1 | 1
-            self._check_quorum(members)
             if record and record.members != members:
                 raise MixedQuestions(
                     f'the banks remember different members for job "{joining.job}": have all name a new job'
@@ -185,7 +180,7 @@ class Job:
 
         rows = _start.weighted(self._rows, self._objective)
         if agreement.step is None:
-            model = Model(*_start.agree(sums, self._objective, rows, self._valid))
+            model = self._first_model(sums, record, rows)
             folder.save(0, model.arrays())
         elif loaded := self._load(agreement.step):
             model = loaded
@@ -215,6 +210,15 @@ class Job:
         folder.write(record)
         self._part(record)
         return model
+
+    def _first_model(self, sums: Sums, record: Record, rows: Rows) -> Model:
+        try:
+            return Model(*_start.agree(sums, self._objective, rows, self._valid))
+        except (BadUpdate, MixedQuestions):
+            # The members may call again with their rows put right, but these have been in a sum.
+            Folder(self._bank, f"{record.job}, refused for {record.members}").write(record)
+            self._folder.forget()
+            raise
 
     def _load(self, step: int) -> Model | None:
         arrays = self._folder.load(step)

@@ -107,7 +107,7 @@ class Sums:
         if most < self.limit:
             return counts
         places = self._digit_bits * np.arange(-(-most.bit_length() // self._digit_bits))
-        return np.asarray(counts >> places[:, None] & (1 << self._digit_bits) - 1).ravel()
+        return np.ravel(np.sign(counts) * (np.abs(counts) >> places[:, None] & (1 << self._digit_bits) - 1))
 
     def from_counts(self, totals: Cells, most: int) -> Cells:
         if most < self.limit:

@@ -135,7 +135,9 @@ def _try_to_meet(rounds: Rounds, call: Call, deadline: Deadline) -> Agreement | 
             if rounds.bank.name in members:
                 return _agree(rounds, call, {bank: cards[bank] for bank in members}, key)
             if not members:
-                elsewhere = [bank for bank in call.wanted or () if jobs.get(bank) != jobs[rounds.bank.name]]
+                elsewhere = [
+                    bank for bank in call.wanted or cards if jobs.get(bank) != jobs[rounds.bank.name]
+                ]
                 hello.remind(elsewhere, deadline, "They are away, or have called another job first.")
             elif any(jobs[bank] == jobs[rounds.bank.name] for bank in members if cards[bank]["wanted"].any()):
                 raise _too_late(rounds)
@@ -269,7 +271,7 @@ def _members(cards: Cards, jobs: dict[str, bytes], quorum: int) -> list[str]:
             return members
     named_jobs = {jobs[bank] for _, bank in naming}
     rest = [bank for bank in cards if jobs[bank] not in named_jobs]
-    if any(cards[bank]["is_ready"] for bank in rest) and (len(rest) >= quorum or not ready):
+    if any(cards[bank]["is_ready"] for bank in rest) and len(rest) >= quorum:
         return rest
     hopeful = {bank for bank, card in cards.items() if not card["is_ready"]}
     while more := {bank for bank in ready.keys() - hopeful if elsewhere[bank] & hopeful}:

@@ -17,7 +17,9 @@ SHIFT = 21
 STEPS = 0x7F800000 >> SHIFT
 EDGES = (np.arange(STEPS, dtype=np.uint32) << np.uint32(SHIFT)).view(np.float32).astype(np.float64)
 CROWD = 10
-"""At least so many rows reach a limit."""
+"""About so many rows reach a limit, or more."""
+GROWTH = 8
+"""After the first count, a row is counted at most so many steps above the size that the crowd had."""
 ROWS_OF_NOISE = 2
 """The deviation of the noise in a count of rows."""
 SPLITS_SHARE, LEAVES_SHARE = 1 / 1000, 1 / 500
@@ -35,7 +37,7 @@ class Scale:
     """How many slots of a column the rows can fill well above the noise."""
 
     @classmethod
-    def of(cls, counts: Cells) -> "Scale":
+    def of(cls, counts: Floats) -> "Scale":
         """Takes all members' `sizes_of` for the newest trees' gradients, and then for the finished model's.
 
         The first include unfinished trees, and so their noise. That must not make later noise louder.
@@ -65,9 +67,19 @@ def sizes_of(gradients: Floats) -> Cells:
     return np.concatenate([np.bincount(sizes[:, i].ravel(), minlength=STEPS) for i in range(2)])
 
 
-def totals_of(counts: Cells) -> list[float]:
+def hidden(own: Cells, before: Floats, noise: Floats) -> Floats:
+    """Returns a bank's counts with noise, and with no row far above the crowd of the counts before."""
+    counts = own.reshape(-1, STEPS).astype(np.float64)
+    for row, earlier, draws in zip(counts, before.reshape(-1, STEPS), noise.reshape(-1, STEPS), strict=True):
+        last = min(_crowded(earlier) + GROWTH, STEPS - 2)
+        row[last], row[last + 1 :] = row[last:].sum(), 0
+        row[: last + 1] += draws[: last + 1]
+    return counts.ravel()
+
+
+def totals_of(counts: Floats) -> list[float]:
     """Returns about the total size of g, and that of h."""
-    return [math.fsum(own * EDGES) for own in counts.reshape(-1, STEPS)[:2]]
+    return [_sizes(own)[0] for own in counts.reshape(-1, STEPS)[:2]]
 
 
 def share_within(limits: Floats, gradients: Floats) -> Floats:
@@ -76,14 +88,20 @@ def share_within(limits: Floats, gradients: Floats) -> Floats:
     return np.asarray(1 / np.maximum(np.maximum(np.abs(g) / limits[0], h / limits[1]), 1))
 
 
-def _sizes(counts: Cells) -> tuple[float, float, float]:
+def _crowded(counts: Floats) -> int:
+    """Returns the highest step that a crowd reaches."""
+    above = counts[:0:-1].cumsum()
+    return STEPS - 1 - int((above >= min(CROWD, above.max())).argmax()) if above.max() > 0 else 1
+
+
+def _sizes(counts: Floats) -> tuple[float, float, float]:
     """Returns the total size, the usual one, and the most that a crowd reaches.
 
     The usual size is the mean, weighted by size. So it is that of the rows that matter, however few they are.
     In both, no row counts for more than the crowd.
     """
-    above = counts[:0:-1].cumsum()
-    top = max(STEPS - 1 - int(np.searchsorted(above, min(CROWD, max(above[-1], 1)))), 1)
+    top = _crowded(counts)
     sizes = np.minimum(EDGES, EDGES[top])
-    total = math.fsum(counts * sizes)
-    return total, math.fsum(counts * sizes * sizes) / total if total else EDGES[1], EDGES[top + 1]
+    total = max(math.fsum(counts * sizes), EDGES[top])  # Noise can make a count negative.
+    mean = total / max(math.fsum(counts), 1)
+    return total, min(max(math.fsum(counts * sizes * sizes) / total, mean), EDGES[top]), EDGES[top + 1]

@@ -20,10 +20,6 @@ from sealedsum.trees._tree import LEAST_ROWS, Plan
 MOST_ROWS = 2**48
 
 
-class Misplaced(MixedQuestions):
-    """A member's columns are not in the order of their names."""
-
-
 @dataclass(frozen=True)
 class Census:
     rows: int
@@ -155,7 +151,7 @@ def agree(sums: Sums, objective: Objective, rows: Rows, valid: Rows | None) -> t
 def _refuse_swaps(members: list[str], swaps: Cells, names: tuple[str, ...]) -> None:
     if doubting := [bank for bank, swap in zip(members, swaps, strict=True) if swap.any()]:
         own, theirs = (names[i] for i in swaps[members.index(doubting[0])])
-        raise Misplaced(
+        raise MixedQuestions(
             f"the columns at {listed(doubting)} seem to be in another order than the other banks': "
             f"{doubting[0]}'s {own!r} looks like their {theirs!r}. Have every bank check its array against "
             "feature_names, and call again. A bank that is sure of its order can pass a DataFrame instead"
