@@ -75,6 +75,8 @@ const outlineEnd, typesEnd, valuesEnd = 11, 16, 28
 // Its sizes are added to the end of the outline's hash, which hides them from the nodes. Each has two bytes.
 const sizesStart, sizesTolerance = 5, 16
 
+var withOutline = regexp.MustCompile(`^[[:xdigit:]]{8,}/[^/]*/[[:xdigit:]]{8,}(/|$)`)
+
 var withSizes = regexp.MustCompile(`^((?:[0-9a-f]{64}/){2}[0-9a-f]{64})/([0-9a-f]{12})0*(?:/([0-9a-f]{64}))?$`)
 
 // A start with sizes may end with the plain digest of the same weights. The end of its types' hash then gives way to
@@ -98,8 +100,11 @@ func (s start) under(key *ckks.Key) round.Hash {
 		name, digest = parts[1], parts[3]
 		sizes, _ = hex.DecodeString(parts[2])
 	}
-	outline, rest, _ := strings.Cut(name, "/")
-	types, _, _ := strings.Cut(rest, "/")
+	outline, types := name, ""
+	if withOutline.MatchString(name) { // Any other name may have slashes too, as those on a hub do.
+		parts := strings.Split(name, "/")
+		outline, types = parts[0], parts[1]
+	}
 	tag := slices.Concat(hash(outline)[:outlineEnd], hash(types)[outlineEnd:typesEnd], hash(name)[typesEnd:])
 	for i := 0; i < len(sizes); i += 2 {
 		slot := tag[sizesStart+i:]

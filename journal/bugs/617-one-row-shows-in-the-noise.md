@@ -16,4 +16,5 @@ A data set that has doubled only gets a line in the log, since a refusal would d
 
 **What it cost.** Without `rows=`, about 0.2% of the budget, so `Budget.spent` is then a little above Opacus's own figure. `sealedsum.privacy` must be imported before `make_private` is called. What a program itself computes from `len(dataset)` is still not covered.
 
-**The attack.** None has been made yet.
+**The attack.** An independent tester got 16 guesses of 16 right in two other ways: with a loader from `DPDataLoader.from_data_loader`, and with `LambdaNoise` after `make_private_with_epsilon`.
+The batch size is now noted in `from_data_loader` itself. Such a noise that has been changed before the first `batches`, and a rate that has been scaled by then, are refused (`test_other_calls_of_opacus_show_no_row_either`).

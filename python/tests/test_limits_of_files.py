@@ -77,3 +77,21 @@ def test_an_update_that_leaves_out_a_trained_mask_is_refused() -> None:
     assert_close(average_of(*models, local="gate_mask"), weights)
     with pytest.raises(sealedsum.BadUpdate, match="gate_mask"):
         average_of(*models, statement={"roles": {"gate_mask": "trained"}})
+
+
+def test_starts_that_differ_only_after_a_slash_are_refused() -> None:
+    with sealedsum.local_cluster({"w": np.ones(2)}, banks=2) as cluster:
+        for bank, start in zip(cluster.banks(), ("acme/fraud-v1", "acme/fraud-v2"), strict=True):
+            bank.submit({"w": np.ones(2)}, round=1, after=0, weight=1, start=start)
+        with pytest.raises(sealedsum.BadUpdate, match="same initial weights"):
+            bank.fetch(1, wait=PATIENCE_S)
+
+
+def test_the_initial_weights_can_be_shown_in_any_form_that_submit_takes() -> None:
+    tree = {"dense": [np.ones((2, 2)), np.zeros(2)], "steps": np.array(3)}
+    with sealedsum.local_cluster(tree, banks=1, initial_digest=sealedsum.digest_of(tree)) as cluster:
+        (bank,) = cluster.banks()
+        with pytest.raises(sealedsum.BadUpdate, match="must start from"):
+            bank.check_initial(tree | {"dense": [np.ones((2, 2)), np.ones(2)]})
+        bank.check_initial(tree)
+        assert bank.submit(tree, round=1, after=0, weight=1)

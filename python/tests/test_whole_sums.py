@@ -136,3 +136,10 @@ def test_a_program_that_has_gone_on_to_new_rows_can_be_started_again() -> None:
             for round in range(1, 5):
                 statistics = Statistics(cluster.banks()[0], round=round, wait=PATIENCE_S, new_rows=round > 2)
                 assert statistics.sum(10 * round) == 10 * round
+
+
+def test_a_model_for_statistics_does_not_wait_for_the_cadence_of_training() -> None:
+    with local_cluster(make_base(0), banks=1) as cluster:
+        command("settings", "--kit", cluster.operator_kit, "--cadence", "1h")
+        cluster.add_model("statistics", Statistics.layout())
+        assert [total(cluster.banks("statistics"), [7], round) for round in (1, 2)] == [[7], [7]]

@@ -13,7 +13,7 @@ import numpy as np
 import safetensors
 from numpy.typing import NDArray
 
-from sealedsum import _fedadam, _stream, _tensors, _values
+from sealedsum import _fedadam, _stream, _tensors, _trees, _values
 from sealedsum._ranges import LazyTensor, of_floats
 from sealedsum._tensors import Tensors
 from sealedsum._unmoved import FIRST
@@ -30,14 +30,16 @@ INDEX = "[!.]*.safetensors.index*.json"
 """A variant, such as "fp16", comes before the last dot."""
 
 
-def digest_of(base: Tensors) -> str:
+def digest_of(base: Any) -> str:
     """Returns the SHA-256 of a base, which a federation pins as that of its initial weights.
 
     It covers the values as little-endian float32, in the order of the tensors' names. It leaves out what
-    no bank starts from: the running statistics of batch normalization, and the room for FedAdam's state.
+    no bank starts from: integer buffers, running statistics, and the room for FedAdam's state.
     """
     digest = hashlib.sha256()
-    for _, outgoing in sorted(of_floats(trained(base)).items()):
+    named = trained(_tensors.as_dictionary(_trees.flatten(base)))
+    floats = {name: tensor for name, tensor in named.items() if _tensors.is_floating(tensor)}
+    for _, outgoing in sorted(of_floats(floats or named).items()):
         for block in _values.blocks(outgoing.tensor):
             digest.update(block.data)
     return digest.hexdigest()

@@ -13,6 +13,8 @@ import pytest
 import torch
 from opacus import PrivacyEngine
 from opacus.accountants import RDPAccountant
+from opacus.data_loader import DPDataLoader
+from opacus.schedulers import LambdaNoise
 from opacus.utils.adaptive_clipping.adaptive_clipping_utils import PrivacyEngineAdaptiveClipping
 from torch.utils.data import DataLoader, TensorDataset
 
@@ -572,6 +574,30 @@ def test_without_a_figure_the_rows_are_counted_once_with_noise_that_is_paid_for(
     (steps, rate, _, noise), accountant = sizes[0], RDPAccountant()
     accountant.history = [(noise, rate, 2 * steps)]
     assert 0 < Budget(banks[0]).spent - accountant.get_epsilon(DELTA) < 0.002
+
+
+def test_other_calls_of_opacus_show_no_row_either(bank: sealedsum.Bank) -> None:
+    budget, rows = new_budget(bank, 9), DataLoader(TensorDataset(torch.ones(ROWS + 1, 1)), batch_size=BATCH)
+
+    def made(make: Any, loader: Any, **noise: float) -> Any:
+        sgd = torch.optim.SGD((model := torch.nn.Linear(1, 1)).parameters(), lr=0.1)
+        return make(module=model, optimizer=sgd, data_loader=loader, max_grad_norm=1, **noise)[:0:-1]
+
+    loader, optimizer = made(
+        PrivacyEngine().make_private, DPDataLoader.from_data_loader(rows), noise_multiplier=9
+    )
+    assert len(list(budget.batches(loader, optimizer))) == STEPS and optimizer.expected_batch_size == BATCH
+    loader, optimizer = made(PrivacyEngine().make_private, rows, noise_multiplier=9)
+    loader.batch_sampler.sample_rate *= 2
+    with pytest.raises(sealedsum.BadRequest, match="was scaled"):
+        budget.batches(loader, optimizer)
+    engine = PrivacyEngine(accountant="rdp")
+    loader, optimizer = made(
+        engine.make_private_with_epsilon, rows, target_epsilon=1, target_delta=DELTA, epochs=1
+    )
+    LambdaNoise(optimizer, noise_lambda=lambda epoch: 1 / (epoch + 1))
+    with pytest.raises(sealedsum.BadRequest, match="schedule of noise"):
+        budget.batches(loader, optimizer)
 
 
 def test_sizes_that_may_show_the_number_of_rows_are_refused(bank: sealedsum.Bank) -> None:
