@@ -52,3 +52,6 @@ A batch now counts only once it is handed out (`test_batches_that_workers_draw_a
 The account now has a third copy, in the user's own folder, so an old state folder refunds nothing, and that test passes. If that copy is old too, a program's first `batches` looks for published rounds of its model that list the bank,
 and of which the state folder has no signed update. It then refuses until `Budget.add_forgotten` has been told of their steps (`test_a_machine_that_is_restored_whole_trains_only_once_its_steps_are_recorded`).
 That costs one call for the status in each process, and `Budget.create` needs the cluster too. Steps whose update is in no published round, and those of another model until that trains, have no trace there.
+
+An independent tester copied a backup over the folders, without deleting them first. That replaced all three files, and left the newer receipts, which switched the check off. One more copy now has its number of steps in its name,
+so no old file replaces it (`test_a_backup_that_is_copied_over_all_files_refunds_nothing`).

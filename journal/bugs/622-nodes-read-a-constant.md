@@ -14,4 +14,4 @@ Keyed hashes would have had to reach every comparison. Encryption needs only the
 **What it cost.** An answer to a bank or an operator must now be kept from the nodes. A program of 0.1.0 sees no digest in such an order, and checks none.
 **A federation that 0.1.0 dealt has no secret,** and its new orders stay readable until its authority, operators and banks all add the same field by hand. Nothing that they already share is hidden from the nodes.
 
-**The attack.** None has been made yet.
+**The attack.** An independent tester of the operator's tools found that two operators could no longer agree on a new shape, since each one's order had another random nonce. The nonce is now a keyed hash of the text (`TestTwoOperatorsSealALayoutAlike`).

@@ -95,3 +95,15 @@ func TestANewDemandOnOldValuesNeedsConsent(t *testing.T) {
 		}
 	}
 }
+
+func TestTwoOperatorsSealALayoutAlike(t *testing.T) {
+	secret := []byte("a secret")
+	l := Layout{{Name: "a", Context: Context{"x": "1", "y": "2"}}, {Name: "b", Local: true, Constant: "0"}}
+	sealed := l.Sealed(secret)
+	if sealed[1].Constant != "" || !reflect.DeepEqual(sealed, l.Sealed(secret)) {
+		t.Errorf("it is sealed as %v, and then as %v", sealed, l.Sealed(secret))
+	}
+	if !reflect.DeepEqual(sealed.Opened(secret), l) || !sealed.Opened([]byte("another")).IsSealed() {
+		t.Errorf("it opens as %v", sealed.Opened(secret))
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/hkdf"
+	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/json"
@@ -54,7 +55,11 @@ func (l Layout) Sealed(secret []byte) Layout {
 	w, _ := flate.NewWriter(&packed, flate.BestCompression) // That level exists, and a buffer takes every write.
 	_ = errors.Join(json.NewEncoder(w).Encode(d), w.Close())
 	packed.Write(make([]byte, 1024-packed.Len()%1024)) // The exact length would say something of the digests.
-	encrypted := cipherOf(secret).Seal(nil, nil, packed.Bytes(), nil)
+	// The nonce follows from the text, so that two operators who propose one layout sign the same order.
+	mac := hmac.New(sha256.New, keyFrom(secret, "nonce"))
+	mac.Write(packed.Bytes())
+	nonce := mac.Sum(nil)[:nonceBytes]
+	encrypted := cipherOf(secret).Seal(slices.Clone(nonce), nonce, packed.Bytes(), nil)
 	sealed[0].Context = Context{sealedKey: base64.StdEncoding.EncodeToString(encrypted)}
 	return sealed
 }
@@ -66,9 +71,10 @@ func (l Layout) Opened(secret []byte) Layout {
 	}
 	var d digests
 	packed, err := base64.StdEncoding.DecodeString(l.Context()[sealedKey])
-	if err == nil {
-		packed, err = cipherOf(secret).Open(nil, nil, packed, nil)
+	if err != nil || len(packed) < nonceBytes {
+		return l
 	}
+	packed, err = cipherOf(secret).Open(nil, packed[:nonceBytes], packed[nonceBytes:], nil)
 	if err == nil {
 		err = json.NewDecoder(io.LimitReader(flate.NewReader(bytes.NewReader(packed)), mostSealedBytes)).Decode(&d)
 	}
@@ -87,9 +93,15 @@ func (l Layout) Opened(secret []byte) Layout {
 	return opened
 }
 
+const nonceBytes = 12
+
+func keyFrom(secret []byte, purpose string) []byte {
+	key, _ := hkdf.Key(sha256.New, secret, nil, "sealedsum "+purpose, 32) // It cannot fail for 32 bytes.
+	return key
+}
+
 func cipherOf(secret []byte) cipher.AEAD {
-	key, _ := hkdf.Key(sha256.New, secret, nil, "sealedsum layout", 32) // None of these fails for 32 bytes.
-	block, _ := aes.NewCipher(key)
-	aead, _ := cipher.NewGCMWithRandomNonce(block)
+	block, _ := aes.NewCipher(keyFrom(secret, "layout")) // Nor can these.
+	aead, _ := cipher.NewGCM(block)
 	return aead
 }

@@ -1,6 +1,6 @@
 """Keeps what a privacy budget has spent, so that no old copy of a bank's files gives any of it back.
 
-The account is in three places, and the longest counts. If all three are old, the cluster shows that, since it
+The account is in several files, and the longest counts. If all are old, the cluster shows that, since it
 has rounds with updates of which the bank's files know nothing.
 """
 
@@ -90,7 +90,7 @@ class Files:
         with self.locked():
             if self.path.exists():
                 raise BadRequest(f"this bank has a budget already, in {self.path}: open it with Budget(bank)")
-            for copy in filter(_may_have_spent, self._copies):
+            for copy in filter(_may_have_spent, self._copies + self._numbered()):
                 raise BadRequest(
                     f"this bank has had a budget, and {copy} has what was spent: copy that file to "
                     f"{self.path}, or delete it if the bank will never train on any of the same rows again"
@@ -109,7 +109,7 @@ class Files:
                 f"call Budget.create. Otherwise the file is lost. {remedy}"
             )
         accounts = [Account.of(saved)]
-        for path in self._copies:
+        for path in self._copies + self._numbered():
             with suppress(CheckpointError):
                 if copy := _checkpoint.read(path):
                     accounts.append(Account.of(copy))
@@ -120,8 +120,15 @@ class Files:
         bank = self._bank
         covered = bank.status().latest_published if is_complete else bank._last_receipt() + 1
         account.rounds[bank.model] = max(account.rounds.get(bank.model, 0), covered)
-        for path in *self._copies, self.path:
+        newest = self._twin.with_name(f"privacy.{account.steps()}.spent")
+        for path in newest, *self._copies, self.path:
             _checkpoint.write(path, account.to_save())
+        for older in set(self._numbered()) - {newest}:
+            older.unlink(missing_ok=True)
+
+    def _numbered(self) -> list[Path]:
+        """These copies have their steps in their names, so a backup that is copied in replaces none."""
+        return list(self._twin.parent.glob("privacy.*.spent"))
 
     def check_is_current(self) -> None:
         """Raises `CheckpointError` if the bank has been in a round that its files do not know."""

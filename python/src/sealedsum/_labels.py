@@ -81,8 +81,8 @@ def read(data: Any) -> Labelled:
     """The keys of a dictionary label the first axis, and the fields of a structured array the last."""
     if isinstance(data, Mapping):
         return _stack(list(data.values()), Axis(list(data)))
-    if (fields := _fields_of(data)) is not None:
-        return _stack(list(data), Axis(fields))
+    if (names := _fields_of(data)) is not None:
+        return _stack(list(data), Axis(names))
     if isinstance(data, list | tuple):
         return _stack(data, None) if _has_labels(data) else Labelled(_columns.to_array(data), {})
     columns = _columns.split(data)

@@ -94,8 +94,7 @@ def _note_batch_sizes() -> None:
     make, make_with_epsilon = PrivacyEngine.make_private, PrivacyEngine.make_private_with_epsilon
     convert = DPDataLoader.from_data_loader.__func__
 
-    @wraps(convert)
-    def from_data_loader(kind: Any, data_loader: Any, **arguments: Any) -> Any:
+    def from_data_loader(kind: Any, /, data_loader: Any, **arguments: Any) -> Any:
         loader, sampler = convert(kind, data_loader, **arguments), data_loader.batch_sampler
         if isinstance(was_drawn := getattr(sampler, "sample_rate", None), _RateOfRows):
             loader.batch_sampler.sample_rate = was_drawn

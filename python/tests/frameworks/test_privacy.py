@@ -420,6 +420,20 @@ def test_an_old_copy_of_the_whole_state_folder_refunds_nothing(bank: sealedsum.B
     assert budget.spent > 0
 
 
+def test_a_backup_that_is_copied_over_all_files_refunds_nothing(
+    federation: sealedsum.LocalCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Bug 145."""
+    machine, (_, optimizer, loader) = tmp_path / "machine", make_private()
+    monkeypatch.setenv("XDG_STATE_HOME", str(machine / "home"))
+    budget = new_budget(sealedsum.Bank(federation.kits[0], state_dir=machine / "state"), 9)
+    budget.batches(loader, optimizer)
+    shutil.copytree(machine, tmp_path / "backup")
+    budget.batches(loader, optimizer)
+    shutil.copytree(tmp_path / "backup", machine, dirs_exist_ok=True)
+    assert budget.spent == pytest.approx(epsilon_of(2 * STEPS))
+
+
 def test_a_machine_that_is_restored_whole_trains_only_once_its_steps_are_recorded(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
