@@ -258,5 +258,8 @@ func readConfirmation(file string, own *identity.Credentials) (*confirmationFile
 		return nil, refusal.New(refusal.BadRequest,
 			"%s was signed by an authority that has been retired: ask the present one for another", file)
 	}
+	if c.Warrant != nil && c.Shunned != nil {
+		return c, c.Warrant.TakeShunned(own, c.Shunned)
+	}
 	return c, nil
 }

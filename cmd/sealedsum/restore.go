@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"reflect"
 	"slices"
 	"strings"
 	"time"
@@ -22,6 +21,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
+	"github.com/sealedsum/sealedsum/internal/shared/mail"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -222,7 +222,7 @@ func (r *restoration) writePlan(ctx context.Context, out string, gone, revoke []
 	} else {
 		plan.Out = policy.SetOf(plan.Out, shunned).Sorted()
 	}
-	w := &policy.Warrant{Plan: plan}
+	w := &policy.Warrant{Plan: plan, Shunned: plan.Shunned}
 	effects := append(r.effects(w), leftOut(w, r.known.Nodes)...)
 	if isDryRun(r.cmd) {
 		return goAhead(r.cmd, effects...)
@@ -260,7 +260,7 @@ func (r *restoration) effects(w *policy.Warrant) []string {
 	for _, out := range r.ledger.Admitted(w.Out()) {
 		effects = append(effects, fmt.Sprintf("Revoked from the start: %s.", out))
 	}
-	for _, out := range slices.DeleteFunc(slices.Clone(w.Plan.Shunned), policy.SetOf(w.Out()).Has) {
+	for _, out := range slices.DeleteFunc(slices.Clone(w.Shunned), policy.SetOf(w.Out()).Has) {
 		effects = append(effects, fmt.Sprintf("Revoked for good, once a second operator agrees: %s.", out))
 	}
 	for _, o := range r.lost {
@@ -347,7 +347,7 @@ func (r *restoration) carryOut(ctx context.Context, file string) error {
 
 // revokeShunned takes two operators. Such a node may have joined since, or may run on in the old cluster.
 func revokeShunned(ctx context.Context, c *remote.Cluster, w *policy.Warrant) (all error) {
-	for _, out := range w.Plan.Shunned {
+	for _, out := range w.Shunned {
 		_, err := operate.Revoke(ctx, c, out)
 		all = errors.Join(all, err)
 	}
@@ -427,9 +427,13 @@ func (r *restoration) publishLetters(ctx context.Context, c *remote.Cluster, per
 	if followsLetters(r.backup[0].Orders) {
 		letters = cmp.Or(letters, permit.Rewritten)
 	}
-	if letters != nil && !reflect.DeepEqual(letters, permit.Rotation) {
+	if letters != nil && !hasSameCover(letters, permit.Rotation) {
 		if _, err := publishBundle(ctx, r.cmd, c, letters); err != nil {
 			r.cmd.PrintErrln("Warning: a member who had not picked up its last letter needs a new one:", err)
 		}
 	}
+}
+
+func hasSameCover(a, b *mail.Bundle) bool {
+	return b != nil && a.Cover != nil && b.Cover != nil && a.Cover.Text == b.Cover.Text
 }

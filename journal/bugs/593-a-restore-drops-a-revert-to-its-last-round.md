@@ -18,3 +18,4 @@ An independent tester of the operator's tools found it at 52238234. It is a wron
 
 - With key holders, banks with 0.1.0 refused every round after such a revert, since nodes named the round before as `reverted_to`. Nodes now leave that out there, and go by the lost round that each update names.
 - If the backup had no round of a model, its revert was dropped, and the poison returned. No order can name the initial weights, so the restore now waits, and says what to do. The script `a-revert-of-a-model-with-no-round-in-the-backup` tests that.
+- A node with 0.1.0 ignores such a revert, and the restore did not say why it waited. It now asks each node whether the revert binds it, and names those to upgrade. The tester's script shows that, and no test in CI does.

@@ -13,3 +13,5 @@ An independent tester of the operator's tools found it at 52238234. It lets one 
 **The test.** `TestRecovery/what-the-operators-last-meant`.
 
 **The cost.** Until the second operator has run the command, such a node can still call the new cluster, unless the authority has struck it off.
+
+**The attack.** An independent tester of the fixes found that nodes with 0.1.0 refused the warrant, since its plan had a new field. The confirmation now has those names beside the warrant, and each operator checks them against the plan's signature.

@@ -13,3 +13,5 @@ An independent tester of the operator's tools found it at 52238234.
 **The test.** `TestRecovery/what-the-operators-last-meant`.
 
 **The cost.** Nothing.
+
+**The attack.** An independent tester of the fixes found two more ways in. `deal --refound` certified the new nodes with the new authority, and the letters of a key that was made after `cert rotate` had only its signature. Until the renewal that ends that step, the former authority now certifies new founders, and signs the letters that a confirmation carries. `TestNewFoundersHaveTheOldAuthoritiesUntilTheRenewal` and the same script test that.

@@ -1,7 +1,9 @@
 package dealer
 
 import (
+	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/mail"
@@ -24,4 +26,15 @@ func (d *Dealer) ChangeAuthorities(
 	former := *d
 	former.authority = d.authority.AsFormer()
 	return former.recertify(TrustLetters(out), d.authority.Reissue)
+}
+
+// awaitsRenewal reports whether the authorities are being replaced, and the renewal that follows is still to come. Only
+// by then has everybody heard of the new ones, and a cluster that is lost cannot tell them.
+func (d *Dealer) awaitsRenewal() bool {
+	entries, _ := os.ReadDir(filepath.Join(d.dir, registerDir)) // Whatever writes letters reports a failure.
+	return slices.ContainsFunc(entries, func(entry os.DirEntry) bool {
+		m, _ := readMemberFile(filepath.Join(d.dir, registerDir, entry.Name()))
+		cert, err := identity.ParseCertificate([]byte(m.Certificate))
+		return err == nil && d.authority.IsByFormer(cert)
+	})
 }

@@ -32,6 +32,9 @@ func Refound(spec Spec, out string) error {
 	if err := d.noteFormerNodes(); err != nil {
 		return err
 	}
+	if d.awaitsRenewal() {
+		d.authority = d.authority.CertifyingAsFormer()
+	}
 	d.dealt.Nodes = spec.public().Nodes
 	d.notAfter = spec.Federation.notAfter()
 	genesis := d.genesis

@@ -50,6 +50,8 @@ func (d *Dealer) keptLetters(name string) (*mail.Bundle, error) {
 // Permit is all that the authority gives an operator for a restore, besides the confirmation.
 type Permit struct {
 	Warrant *policy.Warrant `json:"warrant,omitempty"`
+	// Shunned is as in the plan. See [policy.Warrant.TakeShunned].
+	Shunned []round.Revocation `json:"shunned,omitempty"`
 	// Unpublished is the authority's newest key, if that awaits the banks' consent and the rounds go on without it.
 	Unpublished round.KeyID `json:"unpublished_key,omitzero"`
 	inUse       round.KeyID
@@ -87,10 +89,15 @@ func (d *Dealer) Permit(plan policy.RestorePlan) (p Permit, err error) {
 	} else if err == nil && p.Letters == nil && isNewest {
 		p.Rewritten, err = d.rewriteLetters(out)
 	}
+	for _, letters := range []*mail.Bundle{p.Rotation, p.Letters, p.Rewritten} {
+		if err == nil && letters != nil && d.awaitsRenewal() {
+			err = letters.SignAgain(v, d.authority.AsFormer())
+		}
+	}
 	if err != nil {
 		return p, err
 	}
-	p.Warrant = policy.NewWarrant(plan, last.FirstRound, time.Now())
+	p.Warrant, p.Shunned = policy.NewWarrant(plan, last.FirstRound, time.Now()), plan.Shunned
 	p.Warrant.StruckOff = struckOff
 	by, _ := plan.Signer(v) // checkPlan has verified it.
 	return p, cmp.Or(d.notePermitted(by.Name, p.Warrant), p.Warrant.Sign(d.authority))

@@ -13,6 +13,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
 // setBase reports whether the base is settled, or waits only for a second operator.
@@ -52,6 +53,26 @@ func (j *job) setBase(ctx context.Context) bool {
 	}
 	j.report.Repeated = append(j.report.Repeated, o.String())
 	return true
+}
+
+// unboundNodes names the nodes that have all of a ledger's orders, and would still take updates from any base.
+func (j *job) unboundNodes(ctx context.Context, ledger *policy.Snapshot) (names []string) {
+	if j.meant.Base == 0 {
+		return nil
+	}
+	for _, node := range ledger.Head.Nodes {
+		conn := j.model.Conn(node.Name)
+		if conn == nil {
+			continue
+		}
+		soon, cancel := context.WithTimeout(ctx, timing.LedgerRequest)
+		its, err := conn.Snapshot(soon)
+		cancel()
+		if err == nil && its.Orders == ledger.Orders && its.Reverts.Between(its.Head.Latest, j.FirstRound).To == 0 {
+			names = append(names, string(node.Name))
+		}
+	}
+	return names
 }
 
 // setPins pins before it frees, since a round may be retained only for a pin that is to go. A pin that finds no room

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/admin/restore/intent"
@@ -172,6 +173,12 @@ func (j *job) check(ctx context.Context) error {
 	ledger, err := operate.Snapshot(ctx, j.model)
 	if err != nil {
 		return err
+	}
+	if names := j.unboundNodes(ctx, ledger); names != nil {
+		j.report.Repeated = slices.DeleteFunc(j.report.Repeated, func(s string) bool { return s == j.meant.RevertOrder().String() })
+		j.report.refuse("upgrade "+strings.Join(names, ", "), fmt.Sprintf("a node with 0.1.0 ignores the order to %s, "+
+			"and takes updates from a discarded round", j.meant.RevertOrder()))
+		return nil
 	}
 	_, given, err := OrdersSince(ctx, j.First, j.meant.Model, j.FirstRound)
 	if err != nil {

@@ -60,6 +60,18 @@ func (a *Authority) AsFormer() *Authority {
 	return &former
 }
 
+// CertifyingAsFormer returns an authority whose certificates the oldest active keys sign.
+func (a *Authority) CertifyingAsFormer() *Authority {
+	former := a.AsFormer()
+	former.certifiesAsFormer = true
+	return former
+}
+
+// IsByFormer reports whether the authorities are being replaced, and the old ones have issued a member's certificate.
+func (a *Authority) IsByFormer(cert *x509.Certificate) bool {
+	return issuerAmong(cert, a.members.active[1:]) != nil
+}
+
 // Reissue returns a certificate that ends a second after an earlier one, from the same authority unless that is
 // retired. Whoever calls with it has taken in its letter.
 func (a *Authority) Reissue(certPEM []byte, edition uint64) ([]byte, error) {

@@ -89,12 +89,28 @@ type Warrant struct {
 	// Permits stand in for the second operator of each revocation that the restore repeats, by its subject.
 	Permits   map[string][]byte `json:"permits,omitempty"`
 	Signature []byte            `json:"signature,omitempty"`
+	// Shunned is the plan's. It is no business of the nodes, and an operator takes it from the signed plan itself.
+	Shunned []round.Revocation `json:"-"`
 }
 
 // NewWarrant chooses a first round above any that can have opened. An earlier restore may have been given round last.
 func NewWarrant(p RestorePlan, last round.Number, now time.Time) *Warrant {
 	elapsed := max(now.Sub(p.Since), p.Time.Sub(p.Since))
-	return &Warrant{Plan: p, FirstRound: round.FirstAfter(max(p.Newest, last), elapsed), Restore: round.NewRestoreID()}
+	w := &Warrant{Plan: p, FirstRound: round.FirstAfter(max(p.Newest, last), elapsed), Restore: round.NewRestoreID()}
+	w.Shunned, w.Plan.Shunned = p.Shunned, nil
+	return w
+}
+
+// TakeShunned notes whom the operator has asked to revoke. It fails unless the plan's signature covers just those.
+func (w *Warrant) TakeShunned(v round.Verifier, shunned []round.Revocation) error {
+	plan := w.Plan
+	plan.Shunned = shunned
+	if _, err := plan.Signer(v); err != nil {
+		return refusal.New(refusal.BadRequest, "the confirmation does not have the plan as its operator signed it: "+
+			"ask the authority for it again")
+	}
+	w.Shunned = shunned
+	return nil
 }
 
 func (w Warrant) message() []byte {
@@ -153,7 +169,7 @@ func (w *Warrant) Out() []round.Revocation { return SetOf(w.Plan.Out, w.StruckOf
 
 // OutBeforeResuming adds those who must be revoked before a round opens.
 func (w *Warrant) OutBeforeResuming() []round.Revocation {
-	return SetOf(w.Out(), w.Plan.Shunned).Sorted()
+	return SetOf(w.Out(), w.Shunned).Sorted()
 }
 
 // SetOf joins lists of revocations.
