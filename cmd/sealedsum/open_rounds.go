@@ -214,14 +214,32 @@ func neededIn(ctx context.Context, c *remote.Cluster, r round.Revocation) (*api.
 	answer, err := operate.Preview(ctx, c, policy.Instruction{Revoke: &r})
 	if refusal.Is(err, refusal.BadRequest) { // It need not be on this model's roster.
 		return nil, nil
-	} else if err != nil || !answer.IsNeeded && answer.Strands == 0 {
+	}
+	isNeeded := err == nil && (answer.IsNeeded || answer.Strands > 0)
+	if err != nil || !isNeeded && r.Role == string(identity.Bank) {
 		return nil, err
 	}
 	status, err := c.Status(ctx)
 	if err != nil || !isUnderWay(status) {
 		return nil, err
 	}
+	if !isNeeded {
+		if isNeeded, err = isLastHolder(ctx, c, r, status); err != nil || !isNeeded {
+			return nil, err
+		}
+	}
 	return status, nil
+}
+
+// isLastHolder counts for a node of 0.1.0, whose preview speaks only of banks. It knows only the present key's holders.
+func isLastHolder(ctx context.Context, c *remote.Cluster, r round.Revocation, status *api.Status) (bool, error) {
+	ledger, err := operate.Snapshot(ctx, c)
+	if err != nil || status.Phase != round.Open || !hasSeat(r, ledger) || slices.Contains(ledger.Revoked, r) {
+		return false, err
+	}
+	panel := ledger.BaseHolders()
+	isSame := func(seat round.Seat, h api.HolderStatus) bool { return seat.Name == h.Name }
+	return slices.EqualFunc(panel.Seats, status.Holders, isSame) && holdersLeft(r, ledger) == panel.Threshold-1, nil
 }
 
 // isUnderWay is true of a closed round too, which may still wait for its key holders.

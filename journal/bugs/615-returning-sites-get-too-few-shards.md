@@ -14,4 +14,7 @@ It also had a cap for each node, which never ended, and looked only at a retired
 
 **The test.** `TestEveryShardIsInAsManyZonesAsWorkAfterAnyMarks` plays 400 random histories of marks on eight kinds of cluster, and checks the open round and a retired one against a count of its own.
 
+**The attack.** An independent tester of the fix found one more way, which 0.1.0 has too. A node that had no room for one of two models' rounds kept that mark once the round had retired, so the round never came to its site.
+A node now takes its mark off any round for which it has room (`TestANodeWithRoomTakesItsMarkOffARoundThatHasEnded`). That tester's script passes, with one short site and with two.
+
 **The cost.** Nothing on the main path of a healthy cluster, which looks at the retained shards once for each new head. A site that has only one working node gives it a copy of every shard, in every group.

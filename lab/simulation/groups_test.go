@@ -34,8 +34,14 @@ func playAll(t *testing.T, scenario func(seed uint64) Scenario, events ...string
 }
 
 func playSeeds(t *testing.T, seeds uint64, scenario func(seed uint64) Scenario, events ...string) {
+	playUntil(t, seeds, seeds, scenario, events...)
+}
+
+// playUntil plays at least so many seeds, and goes on up to the most while an event has not been reached.
+func playUntil(t *testing.T, least, most uint64, scenario func(seed uint64) Scenario, events ...string) {
 	counts := map[string]int{}
-	for seed := range seeds {
+	isMissing := func(event string) bool { return counts[event] == 0 }
+	for seed := uint64(0); seed < least || seed < most && slices.ContainsFunc(events, isMissing); seed++ {
 		o := play(t, scenario(seed), nil)
 		if o.Violation != "" {
 			t.Errorf("seed %d: %s", seed, o.Violation)

@@ -13,7 +13,7 @@ func TestSeedsWithRuns2(t *testing.T) { playFourWithRuns(t, 4) }
 func TestSeedsWithRuns3(t *testing.T) { playFourWithRuns(t, 8) }
 
 func playFourWithRuns(t *testing.T, from uint64) {
-	playSeeds(t, 4, func(seed uint64) Scenario { return NewScenario(FirstRunSeed + from + seed) },
+	playUntil(t, 4, 12, func(seed uint64) Scenario { return NewScenario(FirstRunSeed + from + seed) },
 		"run of pieces: ok", "run of pieces: unavailable")
 }
 

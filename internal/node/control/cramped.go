@@ -7,6 +7,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
@@ -16,17 +17,17 @@ func (c *Controller) reportCramped(ctx context.Context) {
 	var recheck <-chan time.Time
 	for {
 		state, headChanged := c.View.Head()
-		r := state.Current()
-		// Once only two others work, receipts do not wait for this node. So the mark must go as soon as it has room.
-		isExcused := r != nil && slices.Contains(r.Cramped, c.self)
-		if isExcused && recheck == nil {
+		// Once only two others work, receipts do not wait for this node, and a retired round may lack its zone.
+		// So a mark must go as soon as the node has room.
+		marked := state.CrampedIn(c.self)
+		if len(marked) > 0 && recheck == nil {
 			recheck = time.After(timing.SlowRetry)
 		}
 		select {
 		case <-headChanged:
 		case <-recheck:
 			recheck = nil
-			if isExcused && c.Blobs.HasRoomFor(r) {
+			for _, r := range slices.DeleteFunc(marked, func(r *round.Round) bool { return !c.Blobs.HasRoomFor(r) }) {
 				_, _ = c.View.Attempt(ctx, "take up a round's shards again", func(s *rules.State) (*rules.Change, error) {
 					return s.MarkRoomy(r.Number, c.self), nil // If that fails, the mark brings it back here.
 				})

@@ -44,7 +44,7 @@ var queries = map[string][]string{
 	"stale":  {"1"}, "after": {"0"}, "round": {"1"}, "wait_ms": {"1"}, "pulse": {"1"}, "wait": {"false"},
 	"queue": {api.QueueWait, api.QueueIfNone}, "checked": {"1"}, "proven": {"1"}, "check": {"1"}, "abandon": {"1"},
 	"with": {string(api.Aggregate), string(api.Low), string(api.Sum)}, "info": {"1"}, "view": {"1"}, "alone": {"1"},
-	"echo": {"1"},
+	"echo": {"1"}, "if_empty": {"1"},
 }
 
 func TestEveryQueryIsSearchedForLeaks(t *testing.T) {

@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/sealedsum/sealedsum/internal/shared/custody"
@@ -35,12 +36,23 @@ func (s *State) MarkRoomy(n round.Number, node round.NodeName) *Change {
 	return c
 }
 
+// CrampedIn returns the rounds in which a node has that mark, the newest first.
+func (s *State) CrampedIn(node round.NodeName) (marked []*round.Round) {
+	for _, r := range s.Rounds {
+		if r.Params != nil && slices.Contains(r.Cramped, node) {
+			marked = append(marked, r)
+		}
+	}
+	slices.SortFunc(marked, func(a, b *round.Round) int { return cmp.Compare(b.Number, a.Number) })
+	return marked
+}
+
 // WorksFor reports whether a node is up, and has room for a round. The round may be nil.
 func WorksFor(r *round.Round, node round.Node) bool {
 	return !node.Down && (!heedsMarks(r) || !slices.Contains(r.Cramped, node.Name))
 }
 
-// heedsMarks is false once a round has retired. Nobody takes its marks back then, and it needs room only for results.
+// heedsMarks is false once a round has retired. It needs room only for results then.
 func heedsMarks(r *round.Round) bool { return r != nil && r.Phase != round.Retired }
 
 func (s *State) countNodes(counts func(round.Node) bool) (n int) {

@@ -2,10 +2,8 @@ package rules
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 
-	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -34,50 +32,6 @@ func (s *State) Reachable(r *round.Round) int {
 		}
 	}
 	return banks
-}
-
-// Needs reports whether the round under way could publish now, and never after the revocation of a bank or a key holder.
-func (s *State) Needs(member round.Revocation) bool {
-	r := s.Current()
-	switch {
-	case r == nil || s.Revoked.Has(member):
-		return false
-	case member.Role == string(identity.Bank):
-		return s.needsBank(r, round.Bank(member.Name))
-	case member.Role != string(identity.Holder) || r.Key.Holders == nil || r.KeySums != nil:
-		return false
-	}
-	// These are the holders of the round's own key, which may have been replaced since it opened.
-	left := slices.DeleteFunc(slices.Clone(r.Key.Holders.Seats), func(seat round.Seat) bool {
-		return s.Revoked.Has(round.Revocation{Role: member.Role, Name: seat.Name})
-	})
-	return len(left) == r.Key.Holders.Threshold &&
-		slices.ContainsFunc(left, func(seat round.Seat) bool { return seat.Name == member.Name })
-}
-
-// needsBank takes a bank of a group that this view does not follow to have sent no update.
-func (s *State) needsBank(r *round.Round, bank round.Bank) bool {
-	if r.Phase != round.Open || s.Members[bank].CapIn(r.Number) == 0 {
-		return false
-	}
-	receipts, others := s.ReceiptCount(r), s.Reachable(r)-1
-	own, _ := s.ReceiptOf(r.Number, bank)
-	lacksQuorum := receipts < r.Quorum && others == r.Quorum-1
-	return own == nil && (lacksQuorum || receipts == others && s.AwaitsWeight(r) || s.needsWeightOf(r, bank))
-}
-
-// needsWeightOf reports whether the heaviest update can come within its portion only with a bank's. The best that
-// each missing bank can do for that is to weigh as much as the heaviest, or else its cap.
-func (s *State) needsWeightOf(r *round.Round, bank round.Bank) bool {
-	terms, without := round.Terms{LargestPortion: r.LargestPortion}, s.knownWeights(r)
-	for name, m := range s.Members {
-		if receipt, isKnown := s.ReceiptOf(r.Number, name); isKnown && receipt == nil && name != bank {
-			without.Total += min(m.CapIn(r.Number), without.Heaviest)
-		}
-	}
-	with := without
-	with.Total += min(s.Members[bank].CapIn(r.Number), with.Heaviest)
-	return !terms.MetBy(without) && terms.MetBy(with)
 }
 
 // OnlyIfEmpty makes a revocation's change fail if the open round has an entry. An operator's command asks

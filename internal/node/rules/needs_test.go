@@ -14,14 +14,14 @@ func TestARoundNeedsTheHoldersOfItsOwnKeyUntilItHasTheirSums(t *testing.T) {
 	for _, phase := range []round.Phase{round.Open, round.Closed} {
 		s, r := new(rules.State), &round.Round{Number: 1, Phase: phase, Key: round.Key{Holders: panel}}
 		s.Newest, s.Rounds = 1, map[round.Number]*round.Round{1: r}
-		if s.Needs(holder("c")) {
+		if s.Needs(holder("c"), nil) {
 			t.Errorf("a round that is %s needs one of four holders", phase)
 		}
 		s.Revoked = round.Revocations{holder("d"): {}}
-		if !s.Needs(holder("c")) || s.Needs(holder("d")) || s.Needs(holder("e")) {
+		if !s.Needs(holder("c"), nil) || s.Needs(holder("d"), nil) || s.Needs(holder("e"), nil) {
 			t.Errorf("a round that is %s should need just the three holders that are left", phase)
 		}
-		if r.KeySums = make([]round.KeySum, 1); s.Needs(holder("c")) {
+		if r.KeySums = make([]round.KeySum, 1); s.Needs(holder("c"), nil) {
 			t.Error("a round that has the holders' sums still needs them")
 		}
 	}
