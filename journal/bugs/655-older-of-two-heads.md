@@ -11,3 +11,5 @@ An independent tester of the clients, which was a model, found it at 52238234. A
 **The test.** `test_two_callbacks_go_on_with_the_last_head`, and `test_random_histories.py`.
 
 **The cost.** One more file is read at a start, for each other model.
+
+**The attack.** A tester that wrote none of this, which was a model, found that two loops which run in turn still had two heads, since the first never hears of the second. A start now reads the notes of all checkpoints in the folder, and a loop that has been dropped still counts. Stages that share the same tensors keep a head each. The test is `test_models_that_are_trained_in_turn_have_one_head`.

@@ -11,3 +11,5 @@ An independent tester of the clients, which was a model, found it at 52238234. I
 **The test.** `test_the_round_after_a_revert_is_judged` and `test_a_rule_that_is_new_scores_the_last_base_first`.
 
 **The cost.** One more call of `accept` after a revert, a restore or a first start.
+
+**The attack.** A tester that wrote none of this, which was a model, found that a start with `accept=lambda candidate: True` left empty scores, which counted as scores. They now name the rule that gave them.

@@ -29,12 +29,14 @@ class Follower:
     def __init__(self, member: Member, accept: Accept | None) -> None:
         if not (accept is None or callable(accept)):
             raise BadRequest(f"accept is a function, such as NoWorse(loss), and not {accept!r}")
-        self._member, self._bank, self._judge = member, member.bank, Judge(member)
+        self._member, self._bank, self._judge = member, member.bank, Judge(member, accept)
         self._scores_the_start = isinstance(accept, NoWorse)
         self.declined, self.why = 0, ""
         """The round that the bank has declined since it last adopted one, or 0."""
         self.manifest: Manifest | None = None
         """That of the last base which this object has loaded."""
+        self.restored_from = 0
+        """The round of a checkpoint from which the program has loaded the model and its optimizer."""
 
     def follow(self, aggregate: Aggregate, holder: Holder, deadline: Deadline) -> None:
         """Puts the model into the state of an aggregate's base, or declines that for the last good one."""
@@ -44,7 +46,7 @@ class Follower:
             member.head.keep_first(holder.tensors())
         good, is_reverted = member.round or judge.round, False
         is_next = manifest.base == good >= judge.compares_with and manifest.round > judge.left
-        if not is_next and (good or member.head.fitted_to or judge.compares_with):
+        if (self.restored_from or not is_next) and (good or member.head.fitted_to or judge.compares_with):
             status = deadline.persist(self._bank.name, self._bank._whole_status)
             if named := self._named(status, manifest.round):
                 good, is_reverted = named, True
@@ -54,8 +56,7 @@ class Follower:
                     return
             elif status.discarded:
                 self._drop_spent_update(status, manifest.round)
-                if status.discards(judge.compares_with):
-                    judge.forget()
+                judge.forget(status.discards)
         try:
             if manifest.round > max(good, judge.round):
                 self._adopt_if_approved(aggregate, holder, deadline, is_reverted=is_reverted)
@@ -69,8 +70,12 @@ class Follower:
         """Returns the round to which a revert has taken the model since the bank's own, or 0 if none has."""
         member, judge = self._member, self._judge
         named = max((run.start - 1 for run in status.discarded if run.start <= to_load + 1), default=0)
-        if any(map(status.discards, (member.round, judge.round, member.head.fitted_to or 0))):
-            return named or to_load
+        had = member.round, judge.round, member.head.fitted_to or 0, self.restored_from
+        if any(
+            map(status.discards, had)
+        ):  # The bank may have gone on since, before an old model was restored.
+            is_sound = judge.round <= to_load and not status.discards(judge.round)
+            return max(named, judge.round if is_sound else 0) or to_load
         # A second revert may have brought back rounds that the bank has left.
         back = [n for n in range(judge.round + 1, min(judge.left, to_load) + 1) if not status.discards(n)]
         return (named if named > judge.round else back[-1]) if back else 0
@@ -99,8 +104,7 @@ class Follower:
         self._drop_spent_update(status, round)
         if aggregate:
             self._take(aggregate, holder, left=max(member.round, judge.round, judge.left))
-        elif status.discards(judge.compares_with):
-            judge.forget()
+        judge.forget(status.discards)
         return aggregate is not None
 
     def _take(self, aggregate: Aggregate, holder: Holder, *, left: int = 0) -> None:
@@ -111,7 +115,10 @@ class Follower:
             self._judge.take(aggregate.manifest, base, holder.accept, left=left)
 
         self._member.adopt(aggregate, load, is_reverted=left > 0)
-        self.declined, self.why, self.manifest = 0, "", aggregate.manifest
+        self._note_loaded(aggregate.manifest)
+
+    def _note_loaded(self, manifest: Manifest) -> None:
+        self.declined, self.why, self.manifest, self.restored_from = 0, "", manifest, 0
 
     def _adopt_if_approved(
         self, aggregate: Aggregate, holder: Holder, deadline: Deadline, *, is_reverted: bool
@@ -137,7 +144,7 @@ class Follower:
                 raise
 
         member.adopt(aggregate, load, is_reverted=is_reverted)
-        self.declined, self.why, self.manifest = 0, "", manifest
+        self._note_loaded(manifest)
 
     def _drop_spent_update(self, status: Status, to_load: int) -> None:
         """No bank trains on from an update that has reached a round, even if it is back at its base."""

@@ -3,6 +3,8 @@
 import math
 from collections.abc import Callable
 from dataclasses import replace
+from functools import partial
+from itertools import chain, filterfalse
 from typing import Any
 
 import numpy as np
@@ -64,7 +66,8 @@ class Head:
             private |= self._from_the_base(absent, last_base(list(filter(self._is_needed, absent))))
         left_out = [name for name in self._shapes if name not in private and name not in trained]
         left_out = [name for name in left_out if name not in self.network.note.left_out]
-        self.backbone.check(recorded, [n for n in left_out if n in recorded or n in self.backbone])
+        known = recorded.keys() | {n for n in left_out if n in self.backbone and self._roles.is_learned(n)}
+        self.backbone.check(recorded, [name for name in left_out if name in known])
         private = self._untouched.check(checkpoint.tensors, private, self._roles.tensors, trained)
         self.backbone.note_restored(private)
         return self._to_load(private, checkpoint)
@@ -95,8 +98,9 @@ class Head:
         self._check_need_not_restart()
         of_others, is_spoiled = self.network.shared_now(), self.network.judge_of_heads(deadline)
         own = [name for name in self._shapes if name not in of_others]
-        heads = self._earlier.newest(self.fitted_to, can_serve)
-        if (earlier := next((head for head in heads if not is_spoiled(head)), None)) is None:
+        # If another model's revert has spoiled them all, this one's can still be obeyed.
+        heads = partial(self._earlier.newest, self.fitted_to, can_serve)
+        if (earlier := next(chain(filterfalse(is_spoiled, heads()), heads()), None)) is None:
             if any(map(self._is_needed, own)):
                 raise self._cannot_go_back("no head")
             return
@@ -138,7 +142,12 @@ class Head:
         for name in needed:
             if name not in found or then[found[name]].shape != self._shapes[name]:
                 raise self._cannot_go_back(f'no values of "{name}"')
-        return {name: _values.whole(then[found[name]]) for name in needed}
+        moved: Model = {name: _values.whole(then[found[name]]) for name in needed}
+        for name in absent:  # A new shape has added this layer of normalization since.
+            if self._roles.of[name] is Role.STATISTIC or name.endswith("num_batches_tracked"):
+                like = _storable.to_array(self._roles.tensors[name])
+                moved[name] = np.full_like(like, "var" in name.split(".")[-1])
+        return moved
 
     def _cannot_go_back(self, lack: str) -> CheckpointError:
         return CheckpointError(

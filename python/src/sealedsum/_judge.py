@@ -83,8 +83,10 @@ class Judge:
     That is the last base which the bank adopted. A bank that has none takes the one before the new base.
     """
 
-    def __init__(self, member: Member) -> None:
+    def __init__(self, member: Member, accept: Accept | None) -> None:
         self._member, self._file = member, Adopted(member.bank)
+        self._rule = str(getattr(accept, "__qualname__", type(accept).__qualname__))
+        """Another rule has other scores, or none."""
         self.round = 0
         """The last round that the bank adopted."""
         self._samples: Samples = {}
@@ -98,10 +100,11 @@ class Judge:
         if "sample" not in kept:
             return {name.removeprefix(SAMPLE): kept[name] for name in kept if name.startswith(SAMPLE)}
         # Release 0.1.0 has them in one array, which is of no use after a new shape.
-        names = sorted(self._member.parameters)
-        ends = np.cumsum([0, *(min(math.prod(self._member.base[name].shape), SAMPLED) for name in names)])
+        shapes = {one["name"]: one["shape"] for one in self._member.bank._last_heard(self.round)["model"]}
+        names = [name for name in sorted(self._member.parameters) if name in shapes]
+        ends = np.cumsum([0, *(min(math.prod(shapes[name] or ()), SAMPLED) for name in names)])
         parts = np.split(kept["sample"], ends[1:-1]) if ends[-1] == len(kept["sample"]) else []
-        return dict(zip(names, parts, strict=False))
+        return {_key(name, shapes[name] or ()): part for name, part in zip(names, parts, strict=False)}
 
     @property
     def compares_with(self) -> int:
@@ -114,18 +117,21 @@ class Judge:
 
     @property
     def _is_scored(self) -> bool:
-        return bool(self._notes.get("is_scored") or self._notes.get("scores"))
+        return bool(self._notes.get("scored_by", self._notes.get("scores") and self._rule) == self._rule)
 
     def _samples_of(self, base: Tensors) -> Samples:
         """Distances between such samples are about those between the trained weights."""
         parts = {name: sample(base[name], SAMPLED) for name in self._member.parameters if name in base}
         weights = {name: math.sqrt(math.prod(base[name].shape) / max(len(parts[name]), 1)) for name in parts}
-        return {name: (part * weights[name]).astype(np.float32) for name, part in parts.items()}
+        return {_key(n, base[n].shape): (part * weights[n]).astype(np.float32) for n, part in parts.items()}
+
+    def _keys(self) -> set[str]:
+        return {_key(name, self._member.base[name].shape) for name in self._member.parameters}
 
     def prepare(self, manifest: Manifest, scorer: "Scorer | None", deadline: Deadline) -> None:
         """Gets whatever is missing to judge a new base. It may leave an earlier one in the model."""
         member, last = self._member, max(self._member.round, self.compares_with)
-        has_samples = bool(self._samples) and last == self.compares_with
+        has_samples = not self._keys().isdisjoint(self._samples) and last == self.compares_with
         if has_samples and (scorer is None or self._is_scored):
             return
         at_hand = Manifest(member.round, 0, {}, 0), member.base
@@ -138,28 +144,35 @@ class Judge:
         earlier, base = found or at_hand
         notes = self._notes if has_samples else {"of": earlier.round}
         if scorer is not None and (earlier.round or (scorer.scores_the_start and not manifest.base)):
-            scorer.load(member.sharing.spread(base))
+            scorer.load(member.sharing.spread(member.base | base))
             notes = notes | self._score(earlier, scorer.accept)
         self._samples, self._notes = self._samples if has_samples else self._samples_of(base), notes
 
     def _earlier(self, round: int, deadline: Deadline) -> tuple[Manifest, Base] | None:
         aggregate = self._member.rounds.earlier(round, deadline)
-        return (aggregate.manifest, self._member.base_in(aggregate)) if aggregate else None
+        base = self._member.base_in(aggregate) if aggregate else {}
+        return (aggregate.manifest, base) if aggregate and base else None
 
     def _score(self, manifest: Manifest, accept: Accept) -> dict[str, Any]:
         """The model has a base that is not to be judged, so the verdict does not count."""
         candidate = Candidate(manifest, None, False, {})
         with suppress(Declined):
             accept(candidate)
-        return _scores_of(candidate)
+        return self._scores_of(candidate)
+
+    def _scores_of(self, candidate: Candidate) -> dict[str, Any]:
+        return {
+            "scores": {str(n): float(one) for n, one in candidate.scores.items()},
+            "scored_by": self._rule,
+        }
 
     def approve(
         self, manifest: Manifest, base: Base, accept: Accept | None, deadline: Deadline
     ) -> Callable[[], None]:
         """Raises `Declined`, or returns the function to call once that base is loaded."""
         new, last, of = self._samples_of(base), self._samples, self.compares_with
-        distance, size = _distance(new, last), _norm(last[name] for name in _in_both(new, last))
-        usual, rounds = self._notes.get("step"), self._notes.get("rounds")
+        distance, size = _distance(new, last), _norm(last[key] for key in last if key in new)
+        usual, rounds = self._notes.get("step"), self._notes.get("rounds") if manifest.base > of else None
 
         def is_beyond() -> bool:
             return bool(distance > (rounds or 1) * max(size, FAR * (usual or 0)))
@@ -185,9 +198,11 @@ class Judge:
                 raise Declined(far if candidate.is_far else "the function accept has turned it down")
         except Declined:  # Rounds that build on a bad one must not excuse the distance.
             rounds = rounds or self._rounds_since(of, manifest, deadline)
-            self._keep(self.round, last, self._notes | {"rounds": rounds, "step": usual})
+            first = self._notes.get("declined") if manifest.base > of else None
+            noted = {"rounds": rounds, "step": usual, "declined": first or manifest.round}
+            self._keep(self.round, last, self._notes | noted)
             raise
-        notes = {"step": distance if last else None} | (_scores_of(candidate) if accept else {})
+        notes = {"step": distance if last else None} | (self._scores_of(candidate) if accept else {})
         return lambda: self._keep(manifest.round, new, notes)
 
     def _step_to(self, round: int, deadline: Deadline) -> float | None:
@@ -215,12 +230,15 @@ class Judge:
         notes = (self._notes if is_same else {}) | ({"left": left} if left else {})
         if accept is not None and not (is_same and self._is_scored):
             notes |= self._score(manifest, accept)
-        if not is_same or notes != self._notes or self._samples.keys() != set(self._member.parameters):
+        if not is_same or notes != self._notes or self._samples.keys() != self._keys():
             self._keep(manifest.round, self._samples_of(base), notes)
 
-    def forget(self) -> None:
-        """The base to compare with has been discarded."""
-        self._keep(0, {}, {})
+    def forget(self, is_discarded: Callable[[int], bool]) -> None:
+        """Drops what it knows from discarded rounds: the base to compare with, or only a decline."""
+        if is_discarded(self.compares_with):
+            self._keep(0, {}, {})
+        elif is_discarded(self._notes.get("declined", self.compares_with + 1)):
+            self._notes = {key: one for key, one in self._notes.items() if key not in ("rounds", "declined")}
 
     def _keep(self, round: int, samples: Samples, notes: dict[str, Any]) -> None:
         text = np.frombuffer(json.dumps(notes).encode(), np.uint8)
@@ -239,12 +257,9 @@ class Scorer:
     """Whether it may be given the initial weights, which are of no round."""
 
 
-def _scores_of(candidate: Candidate) -> dict[str, Any]:
-    return {"scores": {str(name): float(one) for name, one in candidate.scores.items()}, "is_scored": True}
-
-
-def _in_both(one: Samples, other: Samples) -> list[str]:
-    return [name for name in one if name in other and one[name].shape == other[name].shape]
+def _key(name: str, shape: Iterable[int]) -> str:
+    """A tensor that a new shape has resized is another tensor."""
+    return f"{name} {list(shape)}"
 
 
 def _norm(parts: Iterable[Block]) -> float:
@@ -252,4 +267,4 @@ def _norm(parts: Iterable[Block]) -> float:
 
 
 def _distance(one: Samples, other: Samples) -> float:
-    return _norm(one[name] - other[name] for name in _in_both(one, other))
+    return _norm(one[key] - other[key] for key in one if key in other)

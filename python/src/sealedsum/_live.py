@@ -38,7 +38,9 @@ class LiveBase:
         """Whether training has changed the model, apart from what was loaded."""
         self.is_running = True
         """Is false once its loop has ended, or another model has taken over some of them."""
-        self.has_caught_up = False
+        self.has_caught_up, self.model, self.round = False, "", 0
+        self.job: object = None
+        """The Trainer's run that it belongs to. Nothing tells a callback if that ends with an exception."""
         self.member: Callable[[], Member | None] = lambda: None
         """It lives only as long as the program keeps the loop."""
         self._writes = self._count_writes()
@@ -125,16 +127,18 @@ class Uses:
     def _of_other_models(self, name: str) -> list[Use]:
         return [use for use in self._at_this_bank(name) if use is not self._of[name].get(self._own)]
 
-    def note(self, member: Member) -> LiveBase:
-        """Notes that the model has joined. A model that shares the same tensors is then an earlier stage."""
+    def note(self, member: Member, job: object) -> LiveBase:
+        """Notes that the model has joined. That ends any loop of the same tensors, or of another job."""
         self._shared = self._tensors.keys() - set(member.sharing.private)
         own = LiveBase(tensor for name, tensor in self._tensors.items() if name in self._shared)
-        own.member = ref(member)
+        own.member, own.model, own.job = ref(member), member.bank.model, job
         for name, uses in self._of.items():
             was_loaded = self._own in uses and uses[self._own].was_loaded
             uses[self._own] = Use(own, name, name in self._shared, was_loaded)
-            for use in self._of_other_models(name) if name in self._shared else ():
-                use.base.is_running &= not use.is_shared
+            for use in self._of_other_models(name):
+                is_of_another_job = use.base.job is not None and use.base.job is not job
+                if is_of_another_job or (use.is_shared and name in self._shared):
+                    use.base.is_running = False
         return own
 
     def note_loaded(self, names: Iterable[str]) -> None:
@@ -152,16 +156,13 @@ class Uses:
                     shared[use.base].add(name)
                 elif name not in self._shared:
                     common[use.base][name] = use.name
-        loops = [(base, base.member()) for base in shared.keys() | common.keys()]
-        return [
-            Other(
-                member.bank.model,
-                member.round or member.head.fitted_to or 0,
-                frozenset(shared[base]),
-                common[base],
-                base.is_running,
-                base.has_caught_up,
-            )
-            for base, member in loops
-            if member is not None
-        ]
+        others = []
+        for base in shared.keys() | common.keys():
+            member = base.member()
+            round = (member.round or member.head.fitted_to or 0) if member else base.round
+            is_running = base.is_running and member is not None
+            # An earlier stage that shared the same tensors has a network of its own, with its own head.
+            if is_running or self._shared.isdisjoint(shared[base]):
+                names = frozenset(shared[base])
+                others.append(Other(base.model, round, names, common[base], is_running, base.has_caught_up))
+        return others

@@ -12,6 +12,7 @@ from dataclasses import asdict, dataclass, field, replace
 from pathlib import Path
 
 import numpy as np
+import safetensors
 
 from sealedsum import _checkpoint, _tensors
 from sealedsum._bank import Bank
@@ -19,7 +20,7 @@ from sealedsum._checkpoint import Checkpoint
 from sealedsum._first_values import FirstValues
 from sealedsum._last_update import Adopted, LastUpdate
 from sealedsum._records import Model, Status
-from sealedsum._roles import Roles
+from sealedsum._roles import Role, Roles
 from sealedsum._rounds import Rounds
 from sealedsum._storable import EXTRA
 from sealedsum._untouched import UNTOUCHED
@@ -53,10 +54,20 @@ class Note:
     """The model that shares each tensor which the checkpoint lacks for that reason."""
     common: dict[str, dict[str, str]] = field(default_factory=dict)
     """Each other model's `Other.common`."""
+    model: str = ""
+    """Tells a checkpoint from a copy of it."""
 
     @classmethod
     def of(cls, saved: Checkpoint | None) -> "Note":
         return cls(**json.loads(saved.tensors[NOTE].tobytes())) if saved and NOTE in saved.tensors else cls()
+
+    @classmethod
+    def in_file(cls, path: Path) -> "Note":
+        """Reads no other tensor. A file that is damaged is reported by the loop whose checkpoint it is."""
+        unreadable = OSError, ValueError, safetensors.SafetensorError
+        with suppress(*unreadable), safetensors.safe_open(path, "numpy") as file:
+            return cls.of(Checkpoint(0, {NOTE: file.get_tensor(NOTE)}))
+        return cls()
 
     def as_tensors(self) -> Model:
         return {NOTE: np.frombuffer(json.dumps(asdict(self)).encode(), np.uint8)} if self.rounds else {}
@@ -72,19 +83,26 @@ class Network:
         state = self._bank.checkpoint.parent.parent
         return Bank(self._bank.kit, model=model, state_dir=state, progress=False)
 
-    def _saves(self, note: Note) -> list[tuple[str, Checkpoint]]:
-        """Returns the other models' checkpoints, the oldest save first."""
-        found = ((one, _checkpoint.read(self._bank.checkpoint.with_stem(one))) for one in note.common)
-        return sorted(((one, saved) for one, saved in found if saved), key=lambda s: Note.of(s[1]).order)
+    def _later_saves(self, own: Note) -> list[tuple[str, dict[str, str]]]:
+        """Returns the models that have saved since, in order, each with its `Other.common`.
+
+        A loop that has always ended before the next was made is named only in that one's note.
+        """
+        found = []
+        for path in self._bank.checkpoint.parent.glob("*.safetensors"):
+            theirs = Note.in_file(path) if path.stem != self._bank.model else Note()
+            mirrored = theirs.common.get(self._bank.model)
+            if theirs.order > own.order and theirs.model == path.stem and mirrored is not None:
+                common = {name: other for other, name in mirrored.items()} | own.common.get(path.stem, {})
+                found.append((theirs.order, path.stem, common))
+        return [(model, common) for _, model, common in sorted(found)]
 
     def newest(self, own: Checkpoint, private: Container[str]) -> Checkpoint:
         """Returns a model's checkpoint, with whatever another model has saved of the head since."""
-        self.note = Note.of(own)
-        note, tensors = self._present(self.note), dict(own.tensors)
-        for model, saved in self._saves(note):
-            if (theirs := Note.of(saved)).order <= self.note.order:
-                continue
-            names = {name: other for name, other in note.common[model].items() if name in private}
+        self.note, tensors = Note.of(own), dict(own.tensors)
+        for model, common in self._later_saves(self.note):
+            saved = _checkpoint.read(self._bank.checkpoint.with_stem(model)) or Checkpoint(0, {})
+            names = {name: other for name, other in common.items() if name in private}
             for name in (name for name in names if names[name] in saved.tensors):
                 tensors[name] = saved.tensors[names[name]]
                 if UNTOUCHED + _tensors.plain_name(names[name]) not in saved.tensors:
@@ -93,8 +111,13 @@ class Network:
                 tensors |= {
                     n: saved.tensors[n] for n in tensors if n.startswith(EXTRA) and n in saved.tensors
                 }
+            # That model has gone on from its own base, so this one's copy of that is old.
+            shared = {name: model for name in self.in_layouts([model], refresh=False) if name in private}
+            tensors = {name: one for name, one in tensors.items() if name not in shared}
+            note, theirs = self.note, Note.of(saved)
             rounds = {one: n for one, n in theirs.rounds.items() if one != self._bank.model}
-            self.note = replace(note, order=theirs.order, rounds=note.rounds | rounds | {model: saved.round})
+            rounds = note.rounds | rounds | {model: saved.round}
+            self.note = Note(theirs.order, rounds, note.left_out | shared, note.common | {model: common})
         return Checkpoint(own.round, tensors)
 
     def _present(self, note: Note) -> Note:
@@ -119,7 +142,7 @@ class Network:
         _last_order[folder] = max(time.time_ns(), self.note.order + 1, _last_order.get(folder, 0) + 1)
         present = self._present(note)
         rounds = dict.fromkeys(present.rounds, 0) | note.rounds
-        return Note(_last_order[folder], rounds, note.left_out, present.common)
+        return Note(_last_order[folder], rounds, note.left_out, present.common, self._bank.model)
 
     def note_added(self, absent: Iterable[str]) -> None:
         """Finds those of some tensors that a new shape has added to another model."""
@@ -129,13 +152,17 @@ class Network:
         added = {name: model for name, model in found.items() if name in missing}
         self.note = replace(self.note, left_out=self.note.left_out | added)
 
-    def in_layouts(self, models: Iterable[str]) -> dict[str, str]:
+    def in_layouts(self, models: Iterable[str], *, refresh: bool = True) -> dict[str, str]:
         """Returns the model of each tensor that one of some models shares, whether its loop runs or not."""
         found: dict[str, str] = {}
         for model in models:
             with suppress(BadRequest):  # The model has been removed.
-                (bank := self._bank_of(model)).refresh()
-                found |= dict.fromkeys(self._roles.own_names(bank.layout).values(), model)
+                bank = self._bank_of(model)
+                if refresh:
+                    bank.refresh()
+                for own in self._roles.own_names(bank.layout).values():
+                    if self._roles.of[own] is not Role.STATISTIC:
+                        found |= dict.fromkeys([own, *self._roles.ties[own]], model)
         return found
 
     def bases_in(self, note: Note, names: Iterable[str], deadline: Deadline) -> Base:

@@ -1,19 +1,17 @@
 """Some optimizers keep a copy of the weights, from which they would overwrite each average."""
 
 import gc
-import inspect
 from collections.abc import Callable, Iterator
-from contextlib import suppress
 from typing import Any
 
 import torch
 from torch.optim.optimizer import (
     Optimizer,
     register_optimizer_step_post_hook,
-    register_optimizer_step_pre_hook,
 )
 from torch.utils.weak import WeakIdKeyDictionary
 
+from sealedsum._afresh import start_afresh
 from sealedsum.errors import BadRequest
 
 SLOW = {"slow_buffer", "slow_param", "slow_params", "cached_params", "lookahead_slow_buff"}
@@ -29,15 +27,7 @@ _is_searched: Any = WeakIdKeyDictionary()
 """For each optimizer that is known, whether the process was searched for its wrappers."""
 _mastered_in: Any = WeakIdKeyDictionary()
 """For each optimizer of master weights, its first round. One that sees no second has undone nothing."""
-_begins_empty: Any = WeakIdKeyDictionary()
-"""For each optimizer that has taken a step, whether it had no state before that."""
-register_optimizer_step_pre_hook(lambda one, *_: _note_first_step(one))
 register_optimizer_step_post_hook(lambda optimizer, *_: _is_searched.setdefault(optimizer, False))
-
-
-def _note_first_step(optimizer: Any) -> None:
-    if optimizer not in _begins_empty:
-        _begins_empty[optimizer] = not any(vars(optimizer).get("state", {}).values())
 
 
 def search() -> None:
@@ -87,43 +77,13 @@ def keep_in_step(loaded: list[Any]) -> None:
 
 
 def forget_momentum(model: torch.nn.Module) -> None:
-    """Makes the model's optimizers as they were before their first step, but for their settings.
+    """The gradients of a discarded base would otherwise steer the steps from the good one.
 
-    The gradients of a discarded base would otherwise steer the steps from the good one. One that has taken
-    no step may have loaded those from a checkpoint.
+    An optimizer that has taken no step may have loaded those from a checkpoint.
     """
     weights = set(map(id, model.parameters()))
-    for optimizer in _in_the_process(lambda _: True):
-        states, groups = vars(optimizer).get("state", {}), vars(optimizer).get("param_groups", [])
-        own = [one for one in list(states) if id(one) in weights and states[one].keys() - SLOW]
-        if not own:
-            continue
-        first = _first_states(optimizer)
-        for weight in own:
-            states[weight].clear()
-            states[weight].update(first.get(weight, {}))
-        # Some count their steps by group, in entries that are no arguments.
-        defaults = vars(optimizer).get("defaults", {})
-        counts = {key: one for key, one in defaults.items() if type(one) in (int, float)}
-        counts = {key: counts[key] for key in counts.keys() - _arguments_of(type(optimizer))}
-        for group in (group for group in groups if not weights.isdisjoint(map(id, group["params"]))):
-            group.update(({"step": 0} if type(group.get("step")) is int else {}) | counts)
-
-
-def _arguments_of(kind: type) -> set[str]:
-    makers = (vars(one)["__init__"] for one in kind.__mro__[:-1] if "__init__" in vars(one))
-    return {name for maker in makers for name in inspect.signature(maker).parameters}
-
-
-def _first_states(optimizer: Any) -> Any:
-    """Most optimizers make their state in their first step. Some, such as Adagrad, do when they are made."""
-    if _begins_empty.get(optimizer):
-        return {}
-    kind, defaults = type(optimizer), vars(optimizer).get("defaults", {})
-    settings = {key: defaults[key] for key in inspect.signature(kind).parameters if key in defaults}
-    with suppress(TypeError, ValueError, AttributeError):  # It wraps another, which has the same state.
-        return kind([dict(group) for group in optimizer.param_groups], **settings).state
-    return {}
+    for optimizer in {id(one): one for one in (*_known(), *_in_the_process(lambda _: True))}.values():
+        start_afresh(optimizer, weights, keeps=SLOW)
 
 
 def check(shared: list[Any], round: int) -> None:

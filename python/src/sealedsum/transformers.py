@@ -106,7 +106,7 @@ class SealedSumCallback(TrainerCallback):
         self._reports = [_carried.reporter(target, folder) for target in targets]
         saved = [line for line in state.log_history if str(line.get(SOURCE)) == self._source]
         last = {**saved[-1], "step": state.global_step} if saved else None
-        self._shared = _Resumable(self.bank, kwargs["model"], last, **self._options)
+        self._shared = _Resumable(self.bank, kwargs["model"], last, state, **self._options)
         if self._shared.continues:
             self._shared._live.has_caught_up = True
         else:
@@ -262,8 +262,10 @@ class SealedSumCallback(TrainerCallback):
 class _Resumable(SharedBase):
     """Keeps the weights of the Trainer's checkpoint, if they are the newest that the bank has."""
 
-    def __init__(self, bank: Bank, model: Any, saved: Mapping[str, Any] | None, **options: Any) -> None:
-        self._saved, self._continues = saved, False
+    def __init__(
+        self, bank: Bank, model: Any, saved: Mapping[str, Any] | None, job: TrainerState, **options: Any
+    ) -> None:
+        self._saved, self._continues, self._job = saved, False, job
         super().__init__(bank, model, **options)
         self.continues = self._together(lambda: self._continues)
         """Whether training goes on from the checkpoint's own weights."""
@@ -280,6 +282,7 @@ class _Resumable(SharedBase):
             is_sound = is_own and not any(map(_has_diverged, map(member.roles.tensors.get, sorted(head))))
             return replace(origin, head=OwnHead.RESTORED) if is_sound else origin
         member, round = self._member, int(self._saved[ROUND])
+        self._follower.restored_from = round
         own, is_whole = Saves(self.bank, round).restored(self._saved["step"], member.roles.tensors)
         origin = Origin(False, own, OwnHead.CONTINUED, round, self._saved.get(START, ""))
         if self._despite_lockouts(lambda: member.is_newest(round, Deadline(math.inf))):

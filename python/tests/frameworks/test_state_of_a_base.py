@@ -1,7 +1,9 @@
 """After any revert, restore or new shape, a bank has the state of its base, and judges the next one."""
 
+import gc
 import shutil
 from collections.abc import Iterator
+from contextlib import suppress
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
@@ -84,11 +86,13 @@ def play(cluster: LocalCluster, model: Model, rounds: int, **options: Any) -> Sh
     return shared
 
 
-def train(model: Model, folder: Path, steps: int, *callbacks: Any, resumes: bool = False) -> int:
+def train(
+    model: Model, folder: Path, steps: int, *callbacks: Any, resumes: bool = False, momentum: float = 0
+) -> int:
     plain: Any = {"report_to": [], "use_cpu": True, "disable_tqdm": True, "lr_scheduler_type": "constant"}
     args = TrainingArguments(str(folder), max_steps=steps, max_grad_norm=0, save_steps=1, **plain)
     rows: Any = [{"x": 0}] * 8
-    optimizers = torch.optim.SGD(model.parameters(), lr=1), None
+    optimizers = torch.optim.SGD(model.parameters(), 1, momentum), None
     trainer = Trainer(model, args, train_dataset=rows, callbacks=[*callbacks], optimizers=optimizers)
     return int(trainer.train(resume_from_checkpoint=resumes).global_step)
 
@@ -116,8 +120,9 @@ def test_the_round_after_a_revert_is_judged(cluster: LocalCluster, rule: str, is
     assert (shared.round, shared.declined, model.steps_of("base", "head")) == (2, spoiled, [2, 3])
 
 
-def test_a_rule_that_is_new_scores_the_last_base_first(cluster: LocalCluster) -> None:
-    play(cluster, Model(), 2)
+@pytest.mark.parametrize("earlier", [None, lambda _: True])
+def test_a_rule_that_is_new_scores_the_last_base_first(cluster: LocalCluster, earlier: Any) -> None:
+    play(cluster, Model(), 2, accept=earlier)
     publish(cluster, -16)
     shared = SharedBase(cluster.banks()[0], Model(), accept=NoWorse(lambda model: 1 - model["base"].mean()))
     shared.catch_up()
@@ -205,9 +210,25 @@ class Counting(torch.optim.Optimizer):
             weight.data -= group["lr"] * self.state[weight]["total"].add_(weight.grad) / group["k"]
 
 
+class Flagging(torch.optim.SGD):
+    """Its arguments are not PyTorch's, and it marks a weight when it is made, as some forms of Muon do."""
+
+    def __init__(self, weights: Any, **settings: Any) -> None:
+        first, *others = weights
+        super().__init__([{"params": [first], "lr": 0.001}, {"params": others}], 0.1, 0.9)
+        self.defaults["rate"] = self.param_groups[1]["rate"] = 1.0
+        self.param_groups[0]["rate"] = 0.5
+        self.state[first]["is_first"] = True
+
+    def step(self, closure: Any = None) -> Any:
+        (first,) = self.param_groups[0]["params"]
+        first.grad *= self.state[first]["is_first"] * self.param_groups[0]["rate"]
+        super().step()
+
+
 KINDS = ["Adadelta", "Adafactor", "Adam", "Adamax", "ASGD", "LBFGS", "NAdam", "RAdam", "Rprop"]
 OPTIMIZERS: list[Any] = [getattr(torch.optim, kind) for kind in KINDS if hasattr(torch.optim, kind)]
-OPTIMIZERS += [partial(torch.optim.RMSprop, centered=True, momentum=0.9), Counting]
+OPTIMIZERS += [partial(torch.optim.RMSprop, centered=True, momentum=0.9), Counting, Flagging]
 OPTIMIZERS += [partial(torch.optim.Adagrad, initial_accumulator_value=0.5)]
 
 
@@ -232,7 +253,10 @@ def test_an_optimizer_steps_as_a_new_one_does(kind: Any, is_loaded: bool) -> Non
     if is_loaded:
         state, optimizer = optimizer.state_dict(), kind(model.parameters())
         optimizer.load_state_dict(state)
+    if not is_loaded:
+        gc.freeze()
     _optimizers.forget_momentum(model)
+    gc.unfreeze()
     assert torch.equal(steps(model, optimizer), first)
 
 
@@ -241,6 +265,19 @@ def test_a_trainers_job_after_a_revert_has_all_its_rounds(cluster: LocalCluster,
     revert(cluster, 1)
     assert train(model := Model(), tmp_path, 3, SealedSumCallback(cluster.kits[0], 1, weight=1)) == 3
     assert model.steps_of("base") == [4]
+
+
+def test_a_trainers_checkpoint_of_a_discarded_round_leaves_no_momentum(
+    cluster: LocalCluster, tmp_path: Path
+) -> None:
+    """Another program has followed the revert, and has played a round since."""
+    job = partial(SealedSumCallback, cluster.kits[0], 1, weight=1)
+    play(cluster, Model(), 2)
+    train(Model(), tmp_path, 1, job(), momentum=0.5)
+    revert(cluster, 1)
+    play(cluster, Model(), 5)
+    train(model := Model(), tmp_path, 2, job(until_round=6), resumes=True, momentum=0.5)
+    assert model.steps_of("base", "head") == [3, 4]
 
 
 def test_a_trainer_resumes_in_the_first_round_of_a_new_shape(tmp_path: Path) -> None:
@@ -272,9 +309,73 @@ def test_two_callbacks_go_on_with_the_last_head(cluster: LocalCluster, order: in
     assert alone.steps_of("base", "cards", "head") == [5, 3, 5]
 
 
-def test_a_later_stage_keeps_its_training_of_what_an_earlier_one_shared(cluster: LocalCluster) -> None:
+@pytest.mark.parametrize("first_ends", ["well", "with an error", "with a Trainer's error"])
+def test_a_later_stage_keeps_its_training_of_what_an_earlier_one_shared(
+    cluster: LocalCluster, first_ends: str, tmp_path: Path
+) -> None:
+    def stop(_: object) -> None:
+        if first_ends != "well":
+            raise InterruptedError
+
     cluster.add_model("cards", shared_tensors(Model("cards"), "cards"))
+    model, callback = Model("cards"), SealedSumCallback(cluster.kits[0], 1, weight=1, after_round=stop)
+    with suppress(InterruptedError):
+        if first_ends == "with a Trainer's error":
+            train(model, tmp_path, 1, callback)
+        (first := SharedBase(cluster.banks()[0], model)).run(model.step, after_round=stop, until_round=1)
     for _ in range(2):
-        first = play(cluster, model := Model("cards"), 1)
         SharedBase(cluster.banks("cards")[0], model, shared="cards").run(model.step, until_round=2)
-        assert first.round == 1 and model.steps_of("base", "cards", "head") == [3, 3, 3]
+        assert model.steps_of("base", "cards", "head") == [3, 3, 3]
+        first = play(cluster, model := Model("cards"), 1)
+    assert first.round == 1
+
+
+def test_models_that_are_trained_in_turn_have_one_head(cluster: LocalCluster) -> None:
+    cluster.add_model("cards", shared_tensors(Model("cards"), "cards"))
+    for day in 1, 2, 3:
+        play(cluster, model := Model("cards"), day)
+        SharedBase(cluster.banks("cards")[0], model, shared="cards").run(model.step, until_round=day)
+        assert model.steps_of("base", "head") == [day + 1, 2 * day]
+
+
+def test_a_decline_that_a_revert_has_settled_counts_no_more(cluster: LocalCluster) -> None:
+    shared = play(cluster, Model(), 2)
+    publish(cluster, -300)
+    shared.catch_up()
+    revert(cluster, 2)
+    for steps in 20, 40, 60:
+        last = publish(cluster, steps)
+    shared.catch_up()
+    assert shared.round == last
+
+
+def test_a_resized_tensor_is_not_compared_with_the_old_one(tmp_path: Path) -> None:
+    def make(size: int) -> Model:
+        (model := Model())["table"] = nn.Parameter(torch.full([size], 2.0 - size % 2 * 4))
+        return model
+
+    with sealedsum.local_cluster(shared_tensors(make(300), private="head"), banks=1) as cluster:
+        play(cluster, make(300), 2)
+        reshape(cluster, base := shared_tensors(make(301), private="head"), tmp_path)
+        (bank,) = cluster.banks()
+        bank.submit(base, round=4, after=2, weight=1, wait=PATIENCE_S)
+        bank.fetch(4, wait=PATIENCE_S)
+        (shared := SharedBase(cluster.banks()[0], make(301))).catch_up()
+    assert shared.round == 4
+
+
+def test_added_normalization_loses_its_statistics_in_a_revert(cluster: LocalCluster, tmp_path: Path) -> None:
+    def make(*, is_normalized: bool) -> Model:
+        (model := Model("cold"))["cold"].requires_grad = False
+        model.norm = nn.BatchNorm1d(2) if is_normalized else nn.Identity()
+        return model
+
+    play(cluster, make(is_normalized=False), 2)
+    reshape(cluster, shared_tensors(model := make(is_normalized=True), private="head"), tmp_path)
+    (shared := SharedBase(cluster.banks()[0], model, shared=["base", "norm"])).catch_up()
+    for _ in range(2):
+        model.get_submodule("norm")(torch.rand(4, 2))
+        shared.exchange(weight=model.step(), wait=PATIENCE_S)
+    revert(cluster, 1)
+    shared.catch_up()
+    torch.testing.assert_close(model.get_submodule("norm").state_dict(), nn.BatchNorm1d(2).state_dict())
