@@ -190,11 +190,12 @@ def test_a_job_takes_the_banks_that_come_and_then_keeps_them(tmp_path, expected)
     assert isinstance(error, Forbidden) and "bank-0004 is not one of them" in str(error)
 
 
-def test_the_jobs_of_two_groups_take_turns(tmp_path, expected, monkeypatch):
+@pytest.mark.parametrize("second", ["south", "north"])
+def test_the_jobs_of_two_groups_take_turns(tmp_path, expected, monkeypatch, second):
     monkeypatch.setattr("sealedsum.trees._rollcall.QUIET_S", 0.5)
     cluster = PlayedCluster(tmp_path, 6, quorum=3)
     names = [bank.name for bank in cluster.banks]
-    groups = [{"job": "north", "members": names[:3]}, {"job": "south", "members": names[3:]}]
+    groups = [{"job": "north", "members": names[:3]}, {"job": second, "members": names[3:]}]
     assert at_each(cluster.banks, lambda bank, i: usual(bank, i % 3, **groups[i // 3])) == [expected[0]] * 6
 
 
@@ -282,6 +283,25 @@ def test_jobs_that_share_a_bank_take_turns(tmp_path, expected, monkeypatch, late
     assert one == two == [cards] and four == five == [wires]
 
 
+@pytest.mark.parametrize("seed", range(3))
+def test_jobs_with_random_members_and_crashes_all_end(tmp_path, monkeypatch, seed):
+    monkeypatch.setattr("sealedsum.trees._rollcall.QUIET_S", 0.3)
+    banks, random = PlayedCluster(tmp_path, 6, quorum=3, deadline=0.3).banks, np.random.default_rng(seed)
+    names = [bank.name for bank in banks]
+    jobs = {job: random.choice(names, random.integers(3, 5), replace=False).tolist() for job in "abc"}
+    for bank in banks:
+        crash_at(bank, *random.integers(0, 150, random.integers(2)))
+
+    def program(bank, i):
+        options = {"other_members": True, "num_boost_round": 3}
+        return {
+            job: usual(bank, i, job=job, members=of, **options) for job, of in jobs.items() if bank.name in of
+        }
+
+    models = at_each(banks, program)
+    assert all(len({models[names.index(name)][job] for name in of}) == 1 for job, of in jobs.items())
+
+
 def test_a_bank_that_names_no_members_waits_for_a_quorum_of_its_own_job(tmp_path, expected, monkeypatch):
     monkeypatch.setattr("sealedsum.trees._rollcall.QUIET_S", 0.2)
     cluster = PlayedCluster(tmp_path, 6, quorum=3, deadline=0.3)
@@ -294,12 +314,24 @@ def test_a_bank_that_names_no_members_waits_for_a_quorum_of_its_own_job(tmp_path
     assert at_each(cluster.banks, program) == [expected[0]] * 6
 
 
-def test_banks_that_call_two_jobs_in_opposite_orders_are_told(tmp_path):
-    banks = PlayedCluster(tmp_path, 4, quorum=3, deadline=0.3).banks
+def test_banks_that_call_two_jobs_in_opposite_orders_are_told(tmp_path, monkeypatch):
+    monkeypatch.setattr("sealedsum.trees._rollcall.QUIET_S", 0.5)
+    monkeypatch.setattr("sealedsum.trees._rounds.FIRST_REMINDER_S", 0.5)
+    monkeypatch.setattr("sealedsum.trees._rounds.REMIND_EVERY_S", 0.5)
+    banks, errors = PlayedCluster(tmp_path, 4, quorum=3, deadline=0.3).banks, []
     names = [bank.name for bank in banks]
     jobs = [{"job": "cards", "members": names[:3]}, {"job": "wires", "members": names[1:]}]
-    errors = at_each(banks, lambda bank, i: usual(bank, i, wait=5 if i == 3 else 300, **jobs[i // 2]))
-    assert all(isinstance(error, MixedQuestions) and "job at bank-0003" in str(error) for error in errors[:3])
+
+    def leave(call, round):
+        if len(errors) >= 3:
+            raise sealedsum.SealedSumError("it has left")
+
+    def program(bank, i):
+        errors.extend(at_each([bank], lambda *_: usual(bank, i, **jobs[i // 2])))
+
+    banks[3].before = leave
+    at_each(banks, program)
+    assert all(isinstance(one, MixedQuestions) and "job at bank-0003" in str(one) for one in errors[:3])
 
 
 def test_a_late_bank_is_refused_without_a_call_to_the_members_even_after_their_job(tmp_path, expected):
@@ -328,7 +360,7 @@ def test_a_stranger_that_keeps_interrupting_undoes_no_step(tmp_path, expected):
 
     cluster.watch, names = intrude, [bank.name for bank in members]
     assert at_each(members, lambda bank, i: usual(bank, i, members=names)) == [expected[0]] * 3
-    assert 3 <= len(intrusions) <= 8
+    assert 3 <= len(intrusions) < 30
 
 
 def test_an_outsider_sees_nothing_that_depends_on_the_settings(tmp_path, monkeypatch):

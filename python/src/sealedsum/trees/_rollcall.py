@@ -104,20 +104,18 @@ def _is_busy(rounds: Rounds, call: Call) -> bool:
     """Looks at the latest round, which disturbs no job."""
     if not (other := rounds.other_job()):
         return False
-    if (
-        other.has_same_name
-        and not call.has_begun
-        and not other.members.isdisjoint(call.wanted or other.members)
-    ):
-        raise _too_late(rounds)
+    if other.has_same_name:
+        _refuse_if_late(rounds, call, other.members)
     return not other.is_over
 
 
-def _too_late(rounds: Rounds) -> Forbidden:
-    return Forbidden(
-        f'job "{rounds.job}" has its members, and {rounds.bank.name} is not one of them: '
-        "have all banks start a job with another name"
-    )
+def _refuse_if_late(rounds: Rounds, call: Call, members: set[str]) -> None:
+    """Takes the members of a job with this name. Banks that want none of those may use the name too."""
+    if not call.has_begun and not members.isdisjoint(call.wanted or members):
+        raise Forbidden(
+            f'job "{rounds.job}" has its members, and {rounds.bank.name} is not one of them: '
+            "have all banks start a job with another name"
+        )
 
 
 def _try_to_meet(rounds: Rounds, call: Call, deadline: Deadline) -> Agreement | None:
@@ -139,10 +137,10 @@ def _try_to_meet(rounds: Rounds, call: Call, deadline: Deadline) -> Agreement | 
                     bank for bank in call.wanted or cards if jobs.get(bank) != jobs[rounds.bank.name]
                 ]
                 hello.remind(elsewhere, deadline, "They are away, or have called another job first.")
-            elif any(jobs[bank] == jobs[rounds.bank.name] for bank in members if cards[bank]["wanted"].any()):
-                raise _too_late(rounds)
-            else:
-                return None
+                continue
+            if all(jobs[bank] == jobs[rounds.bank.name] for bank in members):
+                _refuse_if_late(rounds, call, set(members))
+            return None
         except Interrupted:
             continue
 
