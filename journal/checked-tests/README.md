@@ -107,3 +107,4 @@ A test that was wrong may be replaced only by one as strict, and somebody else m
 - [Changed tests: the last large changes](last-changes.md)
 - [Changed tests: a download that is held](a-held-download.md)
 - [Changes just before the release](before-the-release.md)
+- [Changed tests: the fixes after release 0.1.0](after-the-first-release.md)

@@ -22,7 +22,7 @@ A model that wrote none of these changes has read them. The first two rows are a
 
 ## Counts of rows, and grouped bins
 
-These came with [the fixes for rare fraud](../trees-on-rare-fraud.md). Nobody else has checked them yet.
+These came with [the fixes for rare fraud](../trees-on-rare-fraud.md). [Another reader has checked them](after-the-first-release.md#other-tests).
 
 | test | change | why |
 | --- | --- | --- |
