@@ -68,6 +68,8 @@ Entries are not updated when later work changes a figure or [a word](places.md#o
 | [one-restart-path](one-restart-path.md) | how every training program starts again |
 | [known-bugs](known-bugs.md) | a verdict on each failure that was known |
 | [cost-of-the-later-fixes](cost-of-the-later-fixes.md) | timed runs before and after the put-off close and the door for a full link |
+| [cost-of-the-fixes-after-the-release](cost-of-the-fixes-after-the-release.md) | a healthy round and a killed node, timed against 0.1.0 |
+| [one-state-for-a-base](one-state-for-a-base.md) | one head for a network, what a revert takes back, what the judge compares with, and when a frozen weight has changed |
 | [weakened-promises](weakened-promises.md) | a verdict on each promise that had become weaker, or that another contradicted |
 | [old-disks-at-most-voters](old-disks-at-most-voters.md) | which old disks the voters can notice, and why not all |
 | [keeping-votes](keeping-votes.md) | why a node that is away keeps its vote |

@@ -28,19 +28,19 @@ A row is fixed, with its test, or no bug, with the reason, or open. An open one 
 | K7 | One node shows an abandoned round as published | Fixed ([437](bugs/437-an-abandoned-round-is-shown.md)): `TestARoundThatWasFetchedIsNotCalledAbandonedIfTheForgerFilesTheOrder`. It is a limit if every honest node that saw the round publish is out of reach |
 | K8 | One node names an old round as the latest | Fixed ([438](bugs/438-an-old-round-as-the-latest.md)): `TestOneNodeCannotPassOffAnOlderRoundAsTheLatest`, `TestOneNodeCannotSetBackTheLatestRoundInABanksStatus` |
 | [237](bugs/237-stale-without-after.md) | An update that names no base may be stale | Fixed: `named-base.txtar` |
-| [248](bugs/248-unrelated-initial-models.md) | Unrelated initial models are averaged | Fixed for a pinned start and for a network: `TestAPinnedStartMustBeShown`, `TestAnotherStartThanTheFoundersIsRefusedUnlessAllBanksNameIt`. Open for values that could be measurements ([why](stated-model.md#the-start)). Expected to fail: `test_unrelated_models_are_refused_though_no_bank_names_its_start` |
-| [286](bugs/286-a-trained-tensor-named-like-a-statistic.md) | Trained statistics are never averaged by the command | Open. To demand a flag would fix it, and was not tried, since calls without one are promised to work ([why](what-a-file-cannot-say.md#why-four-of-them-stay)). Expected to fail: `test_trained_statistics_of_a_whole_layer_are_averaged` |
-| [273](bugs/273-a-trained-mask-is-never-averaged.md) | A trained tensor that looks constant is never averaged | Partly fixed ([376](bugs/376-a-trained-mask-in-a-loop.md)): `test_a_trained_tensor_that_was_taken_for_a_mask_is_refused`. Open for an update that leaves it out. To demand a flag was not tried, as for 286 ([why](what-a-file-cannot-say.md#why-four-of-them-stay)). Expected to fail: `test_an_update_that_leaves_out_a_trained_mask_is_refused` |
+| [248](bugs/248-unrelated-initial-models.md) | Unrelated initial models are averaged | Fixed for a pinned start and for small random values. Open for a model that is founded on zeros, on large values or on very few. Expected to fail: `test_unrelated_models_are_refused_though_the_founders_file_has_zeros` |
+| [286](bugs/286-a-trained-tensor-named-like-a-statistic.md) | Trained statistics are never averaged by the command | Fixed: founding stops until its guess is confirmed |
+| [273](bugs/273-a-trained-mask-is-never-averaged.md) | A trained tensor that looks constant is never averaged | Fixed: founding stops until its guess is confirmed |
 | [300](bugs/300-ties-in-a-model-of-differences.md) | Two tensors that begin equal stay tied | Fixed: `TestAPairThatIsTrainedApartIsNotTiedByTheOuterOptimizer`, `test_what_a_name_suggests_holds_only_while_the_weights_bear_it_out` |
 | K9 | Small moves are dropped with `half_error` | Fixed ([325](bugs/325-small-moves-are-dropped.md)), at twice the bytes for a model with zeros: `TestSmallMovesCountBesideValuesThatNobodyMoves`, `TestAZeroNeedNotWaitForItsTurn` |
 | [301](bugs/301-a-log-variance-stays-at-zero.md) | A tensor with `var` in its name never leaves zero | Fixed ([326](bugs/326-a-tensor-named-like-a-variance.md)): `TestNoStepBelowZeroIsUndoneInSilence` |
 | K98 | A constant in a model file takes noise in every round | No bug: each round is within the tolerance, and only the training loops and differences promise exact constants ([the options](what-a-file-cannot-say.md)) |
-| [202](bugs/202-a-transposed-tie.md) | A private view overwrites the average in Flower or FLARE | Partly fixed: `test_a_view_that_is_hidden_by_copies_and_a_wrong_untied_is_refused`. Open for ties that [the attempt](bugs/202-a-transposed-tie.md#tensors-that-move-as-one) misses. Expected to fail: `test_a_hidden_slice_of_zeros_is_refused` |
+| [202](bugs/202-a-transposed-tie.md) | A private view overwrites the average in Flower or FLARE | Fixed, but for the cases that [its file](bugs/202-a-transposed-tie.md#tensors-that-move-as-one) lists: `test_a_hidden_slice_of_zeros_is_refused` |
 | [260](bugs/260-outdated-local-tensors.md) | An old state folder gives outdated local tensors | Fixed: `test_a_round_that_the_bank_missed_has_the_local_tensors_of_its_last_update_or_none` |
 | [225](bugs/225-a-newer-backup-after-a-resume.md) | A newer backup after a resume gives two histories | Fixed: banks take the round back (`a-round-that-another-operator-gave-up.txtar`). The price is [a weaker promise](weakened-promises.md), since a restore is no longer final |
 | [220](bugs/220-a-drained-name-comes-back.md) | A restore brings back a drained name, and banks refuse true rounds | Partly fixed, where the resuming kit or the authority knows of the drain: `a-name-that-was-drained-after-the-backup.txtar`. Otherwise banks show the signed order: `a-bank-shows-a-drain-that-the-restore-lost.txtar`. A round that has published before that stays refused, which no code can help. Expected to fail: `TestEveryBankTakesTheRoundsOfARestoredCluster` |
 | K10 | A bank trains on with an untrained head, or other frozen weights | Fixed ([377](bugs/377-a-bank-with-receipts-is-taken-for-new.md)): `test_a_bank_with_a_receipt_is_not_new_even_if_no_published_round_has_it`. A new release of the frozen model is no bug ([why](what-a-file-cannot-say.md#why-four-of-them-stay)) |
-| [253](bugs/253-a-backbone-that-is-not-marked-frozen.md) | An old checkpoint brings back an old pretrained model | Partly fixed: `test_a_checkpoint_without_marks_sends_nothing_that_was_trained_beside_an_old_model`. Open until the first training, since nothing in that file tells a head from an old model ([the options](what-a-file-cannot-say.md)). Refusing all such files was not tried. Expected to fail: `test_a_checkpoint_without_marks_puts_no_old_model_back` |
+| [253](bugs/253-a-backbone-that-is-not-marked-frozen.md) | An old checkpoint brings back an old pretrained model | Fixed: `test_a_checkpoint_without_marks_puts_no_old_model_back` |
 | [228](bugs/228-small-moves-never-add-up.md) | A bank that misses a round loses tiny steps | Fixed: `test_small_moves_outlast_a_restart_and_a_round_that_their_bank_misses` |
 | [199](bugs/199-long-whole-numbers.md) | Whole numbers above 2^53 are rounded beside floats | Fixed ([379](bugs/379-a-missing-category-is-counted.md)): `test_long_whole_numbers_stay_exact_beside_floats` |
 | K11 | The status blames an honest node | Fixed for an invented receipt ([7](bugs/07-evidence-of-a-loss.md#the-signer-of-an-invented-receipt)): `TestANodeNamesTheSignerOfAReceiptThatItStopsFor`. Fixed for the false alarm of [230](bugs/230-new-orders-on-an-old-chain.md): `TestARevocationAtANodeWithOldOrdersRaisesNoFalseAlarm` |
@@ -58,14 +58,14 @@ A row is fixed, with its test, or no bug, with the reason, or open. An open one 
 | K18 | One node spoils a backup | Fixed ([441](bugs/441-a-forged-head-hides-rounds-from-a-backup.md)): `TestAForgedHeadHidesNoRoundFromABackup`, `TestAForgedRecordSpoilsNoBackup`, `TestAForgedRestoreHidesNoRoundFromABackup` |
 | K19 | One node makes a revocation skip a model | Fixed ([440](bugs/440-a-revocation-skips-a-model.md)): `TestOneNodeCannotMakeARevocationSkipAModel` |
 | K20 | With a lag and a lost state folder, one base enters two sums | Fixed ([527](bugs/527-a-lag-and-a-lost-state.md)): `TestABankWithoutItsStateSendsNoSecondUpdateFromOneBase` |
-| K22 | Different `Statistics` calls in one round expose a bank | [Fixed](what-a-file-cannot-say.md#what-was-built-in-the-end) with honest nodes: `TestNodesGiveNoBankTheTotalsOfDifferentQuestions`. A sum with no `among=` is no bug, since nothing then says what was asked |
+| K22 | Different `Statistics` calls in one round expose a bank | [Fixed](what-a-file-cannot-say.md#what-was-built-in-the-end) with honest nodes: `TestNodesGiveNoBankTheTotalsOfDifferentQuestions`. Open with a compromised one. Expected to fail: `TestKeyHoldersUnmaskNoTotalsOfDifferentQuestions` |
 | K21 | A slip after a restore with key holders exposes a bank | Fixed ([47](bugs/47-chosen-base.md)): `TestNoTrainedUpdateJoinsBanksWithDifferentHistories`. A trained update with `--no-base` is no bug, since the bank then states what is false |
 | K23 | A flood of handshakes puts a witness out of reach | Open: [meters were tried](bugs/13-invented-or-deleted-receipt.md#floods), and failed. [A wait would fix it](what-one-liar-can-still-do.md#the-waits-that-were-not-chosen), and let one dead node stop three. Expected to fail, with a silent node in place of a flood: `TestNoRoundPublishesWithoutAReceiptWhoseWitnessIsOutOfReach` |
 | K24 | The screen shows holders a norm and projections | The norm and the projections are no bug, since they are what the screen checks. Open for two holders that frame a bank: no time. Expected to fail: `TestTwoHoldersCannotFrameABank` |
 | K25 | Nodes keep a bank on replaced key holders | Open: [a fix lost receipts, and was undone](bugs/114-kept-from-the-holders.md#a-fix-that-was-undone). `TestNodesCannotKeepABankOnTheKeyHoldersThatItHasReplaced` is expected to fail. A consent that names a last round was not tried: no time |
 | [101](bugs/101-read-only-kit-loses-its-renewal.md) | A lost machine fetches its renewed certificate | Open: to wait for an operator's word was not tried, since a node with an empty disk would no longer catch up. Expected to fail: `TestTheKeyOfALostMachineFetchesNoRenewal` |
-| K26 | Low-bit downloads show nodes one bit of each average | Open. A download that is always right, and whose size does not depend on the average, must be the whole one. `whole_downloads` does that, at 10.0 MB in place of 5.0 MB, and to make it the default was not tried. Expected to fail: `TestTheSizeOfADownloadSaysNothingOfTheAverage` |
-| [145](bugs/145-noise-changes-between-batches.md) | An old privacy budget undercounts | Partly fixed: `test_an_old_copy_of_the_budget_refunds_nothing`, `test_paid_steps_are_taken_on_no_other_batches`. Open for a copy of the whole state folder, which leaves the bank no trace of what it has spent: no time. Expected to fail: `test_an_old_copy_of_the_whole_state_folder_refunds_nothing` |
+| K26 | Low-bit downloads show nodes one bit of each average | Fixed as bug 623, by whole downloads: `TestTheSizeOfADownloadSaysNothingOfTheAverage` |
+| [145](bugs/145-noise-changes-between-batches.md) | An old privacy budget undercounts | Fixed for restored files: `test_an_old_copy_of_the_whole_state_folder_refunds_nothing`. Open for a program that trains on other rows than it drew |
 | K27 | `standard` has no proof of IND-CPA-D security | Open: no time. It needs a proof and an outside review, so no test can show it |
 | K28 | A large round stalls after disks have healed | Fixed ([425](bugs/425-healed-reads-wait-for-deleted-pieces.md)): `TestAReplicaWhoseReadsHaveHealedWaitsForNoPieceThatIsInItsSum` |
 | K29 | A drain, a lost node, a corrupt note and an old disk stall a round | Open: no time. The wait is safe, since [only one node that had heard the drained one was left](seeds-before-the-release.md#every-failure), but the fault model does not state it. Expected to fail: `TestARoundGoesOnThoughOnlyOneNodeRemembersADrainedOne` |
@@ -107,7 +107,7 @@ A row is fixed, with its test, or no bug, with the reason, or open. An open one 
 | [121](bugs/121-previous-log-fills-the-disk.md) | Logs that were set aside fill a voter's disk | No bug: such a log may be the only copy of confirmed writes, and no node can tell, so only an operator deletes it |
 | [190](bugs/190-one-site-ends-a-flare-job.md) | A silent site holds up Flower or FLARE for an hour | Fixed: `test_a_site_that_falls_silent_after_its_answer_holds_up_no_averages`, `test_a_wait_for_another_programs_save_says_so` |
 | [22](bugs/22-old-authority.md) | Only banks have the newest key after a restore | Open if only banks know of the key, and not tried, since they cannot tell which is newer. If the operator's kit saw it, the authority now refuses before the restore ([218](bugs/218-a-renewal-for-an-expelled-bank.md)). `TestEveryBankTakesTheRoundsOfARestoredCluster` is expected to fail |
-| [99](bugs/99-banks-programs-after-a-restore.md) | A restore with moved nodes, old kits or as root strands programs | Open. Two fixes failed and were undone, so the guide has banks restart their programs. By reading, the old founders (191) and root (196) concern only the commands of `sealedsumd`. `TestARunningBankFindsTheNodesThatItsKitHasGained` is expected to fail |
+| [99](bugs/99-banks-programs-after-a-restore.md) | A restore with moved nodes, old kits or as root strands programs | Fixed: `TestARunningBankFindsTheNodesThatItsKitHasGained` |
 | [210](bugs/210-waiting-for-signatures-that-no-node-has.md) | A round without signatures holds up drains and backups | Open. A fix lost signatures, and was undone. These waits follow the loss of every copy of a file, and keep a drain from taking what may be the last. `TestADeadNodeIsDrainedWhileARoundLacksSignatures` is expected to fail |
 | K41 | Punctual banks are left out under load | Fixed ([423](bugs/423-saturated-nodes-leave-banks-out.md)): `TestTimeThatTheClusterTakesDoesNotCountAgainstABank` |
 | [277a](bugs/277-a-forged-deadline.md) | A node opens a round early, and punctual banks are refused | Fixed ([277](bugs/277-a-forged-deadline.md)): `TestARoundThatOpensBeforeItsCadenceClosesNoSooner`, `TestANodeThatMissedBothOpeningsClosesNoRoundEarly` |
@@ -130,9 +130,9 @@ A row is fixed, with its test, or no bug, with the reason, or open. An open one 
 | K102 | The list of nodes ignores an order that was put back | Fixed ([479](bugs/479-a-drain-that-was-called-off.md)): `TestTheListOfNodesFollowsAnOrderThatIsPutBack` |
 | K52 | A restore leaves out a silent node without saying so | Fixed: the plan names it. `lost-orders.txtar` |
 | K53 | A slow refusal after a restore, a slow proxy, and an upload that starts again | Fixed ([475](bugs/475-a-refusal-is-called-silence.md)): `TestACallThatGivesUpBeginsWithTheNodesReason`. The proxy costs only time. An upload that was not all encrypted starts again, which ends as §Q5 says |
-| K54 | Wrong advice in two cases, and values that stay `stale` | Partly fixed ([495](bugs/495-a-corrupt-format-number.md)): `TestACorruptFormatNumberPointsToTheEarlierIndexes`. The advice for a note of an override now names the disk, with no test. Open for the `stale` values: no time. Expected to fail: `TestValuesThatWereOnlyRefusedAsStaleCanBeSentWithNoBase` |
+| K54 | Wrong advice in two cases, and values that stay `stale` | Fixed, as [495](bugs/495-a-corrupt-format-number.md) and 625: `TestACorruptFormatNumberPointsToTheEarlierIndexes`, `TestValuesThatWereOnlyRefusedAsStaleCanBeSentWithNoBase` |
 | K55 | The index of bugs disagrees with their files | Fixed, by a comparison of the index with each file, and of both with the expected failures. It was a fault of the documents, and has no test |
-| [282](bugs/282-a-bank-of-only-an-added-model.md) | A bank of only an added model is refused | Open: it needs a new kind of member, which was not tried. Expected to fail: `TestABankOfOnlyAnAddedModelCanLearnOfIt` |
+| [282](bugs/282-a-bank-of-only-an-added-model.md) | A bank of only an added model is refused | Fixed: `TestABankOfOnlyAnAddedModelCanLearnOfIt` |
 | [7a](bugs/07-evidence-of-a-loss.md) | Most voters get old disks, and the ledger goes back | Partly fixed: the voters wait if one that was down knows the disks to be old (`TestTwoOldDisksOfThreeThatTheThirdKnowsToBeOldStopTheLedger`). Open for [the rest](old-disks-at-most-voters.md). To wait for an operator after every full stop would end the wrong answer, though not the loss, and was not tried. `TestTwoSilentlyOldDisksOfThreeAndAThirdThatIsBehind` is expected to fail. It has since become [a limit](limits.md#b-most-voters-forget-together) |
 | [7b](bugs/07-evidence-of-a-loss.md) | The same with two snapshots from before the cluster grew | Fixed if a new node is running: `TestFoundersWithDisksFromBeforeTheClusterGrewHearTheNewVoters`. The rest is 7a |
 | [183](bugs/183-a-voter-that-missed-an-override.md) | Voters that were named as gone return | Partly fixed, for the kit that made the recovery: `voters-that-were-gone-turn-up.txtar`. Open for [the rest](old-disks-at-most-voters.md), and not tried, as 7a. `TestAMajorityThatWasNamedAsGoneDoesNotGoOnFromBeforeTheOverride` is expected to fail. It has since become [a limit](limits.md#b-most-voters-forget-together) |

@@ -54,7 +54,17 @@ Most changed rows only cite another page. These six say something else, and §S5
 | §K4 and §A12 | After an expulsion, the new key waits for the open round's quorum | Asked for: "an expulsion lets the open rounds publish unless the operator says otherwise". It keeps receipts that were given up, and `--abandon-open-rounds` is the old behaviour |
 | §Q2 | In a model for trees, a round closes once a job's members are in, even on a bank that is waiting in a queue | The consortium asked that "banks opt in to a job, which then keeps its members", and for quick rounds. It did not ask for this in so many words. No model of c092c165 has it, and [no other layout can get it](attack-on-the-last-changes.md#the-early-close) |
 | §N76 | A new frozen model under PEFT is refused, where it was only logged | Asked for: banks "refuse a difference by name before they send". The changelog has the step for a program that relied on the log |
-| §S5 | An older snapshot that no pinned round needs does not get back to three copies | Open, as [bug 589](bugs/589-an-older-snapshot-stays-at-two-copies.md), and the guarantees name it as an exception. Such snapshots came with `round revert`. Whatever c092c165 kept is still repaired |
+| §S5 | An older snapshot that no pinned round needs does not get back to three copies | Fixed, as [bug 589](bugs/589-an-older-snapshot-stays-at-two-copies.md), and the exception is gone |
+
+## Since 0.1.0
+
+A reviewer who wrote none of the changes compared the promises with those of 52238234.
+
+| promise | what changed | verdict |
+| --- | --- | --- |
+| §N53, §N58 | Founding from a file with running statistics or masks stops until the guess is confirmed | The price of bugs [273](bugs/273-a-trained-mask-is-never-averaged.md) and [286](bugs/286-a-trained-tensor-named-like-a-statistic.md), wrong answers. The consortium asked to "refuse what is in doubt" |
+| Promise 11 | The three logs of a receipt were said to hold only for the built-in ledger | The sentence is back as it was |
+| The guarantees' versions | "Two builds" work together became "two neighbouring releases" | No change: §V1 said so already |
 
 ## Where the documents promised less than the consortium asked
 

@@ -105,7 +105,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [96](96-agreed-clock-runs-behind.md) | Right clocks date a round too early | mended |
 | [97](97-lost-piece-not-noticed.md) | A bank does not notice that a published round has lost its piece | mended |
 | [98](98-clipped-to-the-old-key.md) | after a rotation to a larger bound, Python clipped legal values to the old one | mended |
-| [99](99-banks-programs-after-a-restore.md) | After a restore onto other addresses, a bank's program never finds the cluster | mended in the guide only |
+| [99](99-banks-programs-after-a-restore.md) | After a restore onto other addresses, a bank's program never finds the cluster | fixed |
 | [100](100-consent-to-unseen-cards.md) | The guide had banks consent to new holder keys that they could not yet see | mended |
 | [101](101-read-only-kit-loses-its-renewal.md) | A node with a read-only kit loses its renewal with its disk | partly fixed |
 | [102](102-holders-list-of-nodes.md) | One node's word overwrote a key holder's list of nodes | mended |
@@ -280,7 +280,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [270](270-one-slow-node-shuts-other-doors.md) | One slow node holds banks up at the other nodes | mended |
 | [271](271-a-straggler-is-slowed-by-full-links.md) | Behind full links between nodes, a straggler takes up to three times its own time | mended |
 | [272](272-dead-nodes-still-count.md) | A cluster that has lost nodes for good stops at its next fault | the status is mended; the wait is a limit |
-| [273](273-a-trained-mask-is-never-averaged.md) | A trained tensor that looks like a constant is never averaged | partly fixed |
+| [273](273-a-trained-mask-is-never-averaged.md) | A trained tensor that looks like a constant is never averaged | fixed |
 | [274](274-a-duplicate-that-nobody-checked.md) | One node can tell a bank that it has a receipt, before it has uploaded | mended |
 | [275](275-a-revoked-witness-binds-nobody.md) | An honest node that is revoked in mid-round takes its testimony with it | mended |
 | [276](276-a-sum-that-lacks-pieces-keeps-the-memory.md) | A sum that lacks pieces keeps the memory that other shards wait for | mended |
@@ -289,11 +289,11 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [279](279-initial-weights-that-no-node-got.md) | A model is added, and no node has its initial weights | mended |
 | [280](280-a-killed-fetch-leaves-a-file.md) | Each killed fetch leaves part of a model for good | mended |
 | [281](281-new-shards-beside-an-old-file.md) | A fetch writes shards beside an old file that is loaded instead | mended |
-| [282](282-a-bank-of-only-an-added-model.md) | A bank that is enrolled only in an added model cannot open it | partly mended |
+| [282](282-a-bank-of-only-an-added-model.md) | A bank that is enrolled only in an added model cannot open it | fixed |
 | [283](283-a-joining-node-is-taken-for-the-old-cluster.md) | A node that is joining is taken for the old cluster | mended |
 | [284](284-initial-weights-at-the-nodes.md) | The nodes could read a model's initial weights | mended |
 | [285](285-slow-sums-leave-two-copies.md) | Slow sums leave an update on two disks for over 10 s | fixed |
-| [286](286-a-trained-tensor-named-like-a-statistic.md) | The command never averages a trained tensor that is named like a running statistic | partly fixed |
+| [286](286-a-trained-tensor-named-like-a-statistic.md) | The command never averages a trained tensor that is named like a running statistic | fixed |
 | [287](287-a-fetch-leaves-a-mix-of-rounds.md) | A fetch into the model that is cut short leaves a mix of two rounds | mended |
 | [288](288-clipping-moves-a-pretrained-weight.md) | Clipping moves a weight that was beyond the bound before training | mended |
 | [289](289-snapshots-with-too-few-copies.md) | A drain, scattered rot or one disk could lose the snapshot of the base | mended; the rest is a limit |
@@ -551,7 +551,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [539](539-a-trials-first-log.md) | A new ledger inherits the origin of a trial's first log | mended |
 | [540](540-a-member-asks-only-replaced-voters.md) | A member that knows only replaced voters holds up a cold start | mended |
 | [544](544-an-unreadable-snapshot.md) | A disk that cannot read the snapshot is never reported | fixed |
-| [545](545-joining-while-a-key-waits.md) | A bank that joins while a new key waits cannot submit | a limit |
+| [545](545-joining-while-a-key-waits.md) | A bank that joins while a new key waits cannot submit | open |
 | [546](546-a-stale-mark-excuses-the-third-disk.md) | A receipt comes on two disks while four nodes work | partly fixed |
 | [547](547-a-drain-gives-a-vote-to-nobody.md) | A drain takes a working voter's vote and gives it to nobody | mended |
 | [548](548-parted-variances.md) | Variances that began equal turn negative once they are parted | fixed |
@@ -594,7 +594,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [586](586-a-failed-sync-crashes-a-voter.md) | A node crashes if a folder cannot be synced just as it takes a log | fixed |
 | [587](587-four-seeds-of-the-final-check.md) | Four simulated runs of the final check fail | open |
 | [588](588-a-publish-does-not-name-the-model.md) | `publish` does not name the model in which it fails, and holds the others back | fixed |
-| [589](589-an-older-snapshot-stays-at-two-copies.md) | An older snapshot of a model of differences does not get back to three copies | open |
+| [589](589-an-older-snapshot-stays-at-two-copies.md) | An older snapshot of a model of differences does not get back to three copies | fixed |
 | [590](590-a-bank-dials-a-lost-node-as-the-round-closes.md) | A bank that dials a lost node just as the last queue ends can be left out | open |
 | [591](591-repeated-numbers-as-their-sum-publishes.md) | Numbers that are repeated just as their sum publishes can go to other banks | fixed |
 | [592](592-a-restore-that-most-nodes-cannot-unpack.md) | After a restore that most nodes could not unpack, the advice is to override | fixed |
@@ -658,9 +658,65 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [651](651-one-failed-site-ends-a-job.md) | One failed site ends a job of Flower or FLARE | fixed |
 | [652](652-no-repeat-after-a-new-key.md) | A `Statistics` call cannot be repeated after a new key | fixed |
 | [653](653-rows-in-another-order.md) | `moments` takes the same rows in another order for others | fixed |
+| [654](654-updates-in-another-head.md) | With two models in one network, updates lie on the disk unencrypted | fixed |
+| [655](655-older-of-two-heads.md) | Two callbacks restore the older of two heads | fixed |
+| [656](656-second-revert-keeps-the-old-head.md) | A revert that corrects a revert does not bring the head back | fixed |
+| [657](657-poison-in-an-added-layer.md) | A revert leaves the poison in a layer that a new shape added | fixed |
+| [658](658-revert-of-one-model-sets-another-back.md) | A revert of one model sets another back | fixed |
+| [659](659-no-test-after-a-revert.md) | After a revert, a later round is adopted with no test | fixed |
+| [660](660-no-worse-is-blind.md) | `NoWorse` is blind in the first round after a revert | fixed |
+| [661](661-new-shape-is-not-tested.md) | The first round of a new shape passes the default test | fixed |
+| [662](662-skipped-rounds-count.md) | Skipped round numbers switch the default test off | fixed |
+| [663](663-declined-round-in-the-frozen-weights.md) | A declined round stays in a layer that acts on `eval()` | fixed |
+| [664](664-pin-is-lost-after-a-correction.md) | A correction before round 1 turns a pinned start into no check | fixed |
+| [665](665-unfrozen-layer-stays.md) | A revert does not take back a private layer that was frozen then | fixed |
+| [666](666-layer-made-private-stays.md) | A revert does not take back a layer that has become private since | fixed |
+| [667](667-frozen-weights-change-through-data.md) | Frozen weights that change through `.data` get receipts | fixed |
+| [668](668-none-is-not-compared.md) | A setting of `None` is not compared | fixed |
+| [669](669-resume-in-a-new-shape.md) | A resume in the first round of a new shape leaves that round with no result | fixed |
+| [670](670-merged-adapter-bars-restarts.md) | Merging and unmerging an adapter bars every restart | fixed |
+| [671](671-weight-decay-is-another-start.md) | Weight decay is taken for another start | fixed |
+| [672](672-revert-makes-rmsprop-nan.md) | A revert makes centered RMSprop give NaN | fixed |
+| [673](673-job-after-a-revert-stops-early.md) | A Trainer's job after a revert stops early | fixed |
+| [674](674-old-revert-is-forgotten.md) | A bank that was away for long keeps a head that a revert has discarded | fixed |
 | [675](675-no-repeat-after-new-rows.md) | A `Statistics` program that has gone on to new rows cannot be started again | fixed |
 | [676](676-labels-that-go-by-position.md) | `Statistics` matches some labelled rows by position | fixed |
 | [677](677-a-lost-disk-blocks-a-restore-on-an-existing-etcd.md) | With an existing etcd and three nodes, one disk that is lost during a restore blocks it | fixed |
 | [678](678-new-cards-reset-the-threshold.md) | New cards for the key holders put their threshold back to 70% | fixed |
+| [679](679-loop-and-digest-are-two-starts.md) | A training loop and a bank that gives `start=digest_of(base)` can never share round 1 | fixed |
+| [680](680-saved-folder-has-other-names.md) | A `save_pretrained` folder does not fit its own live model | partly fixed |
+| [681](681-go-example-after-a-revert.md) | The Go program that banks are told to copy is stuck after a revert | fixed |
 | [682](682-a-rotten-spare-share.md) | One rotten file at a key holder stops all receipts while any other holder is away | fixed |
 | [683](683-a-bank-that-only-failed-nodes-have-heard.md) | A round closes on a punctual bank that only the failed nodes have heard | open |
+| [684](684-exact-mode-differs.md) | Without noise and the pipeline, the trees are not always XGBoost's | fixed |
+| [688](688-rare-fraud-is-ranked-last.md) | With default parameters, trees can rank frauds last | fixed |
+| [689](689-one-heavy-row-gives-a-constant-model.md) | One heavy row gives a constant model | fixed |
+| [690](690-rare-flag-is-never-used.md) | A rare flag that marks half of all fraud is never used | fixed |
+| [691](691-light-categories-are-not-ranked.md) | With hundreds of categories, the joint model is worse than one bank alone | fixed |
+| [692](692-one-large-label-spoils-a-regression.md) | One large label spoils a regression for all other rows | fixed |
+| [693](693-monotone-column-and-missing-values.md) | With a monotone constraint, missing values cannot be told from the lowest bin | fixed |
+| [694](694-early-stopping-keeps-one-tree.md) | With a low eta, early stopping by auc keeps one tree | fixed |
+| [695](695-many-rows-wrap-the-counts.md) | Many rows wrap the counts of trees | fixed |
+| [696](696-categories-collide.md) | The Booster confuses categories whose labels are not ASCII | fixed |
+| [697](697-swapped-columns.md) | Banks whose arrays have their columns in different orders train wrong trees | partly fixed |
+| [698](698-few-rows-and-class-weights.md) | Trees miss pooled XGBoost with few rows or heavy class weights | fixed |
+| [699](699-jobs-side-by-side-reuse-rows.md) | Jobs that run side by side get past the rule on other members | fixed |
+| [700](700-validation-rows-are-reused.md) | The rule on other members ignores validation rows | fixed |
+| [701](701-member-subtracts-the-noise.md) | A member has the others draw the same noise twice, and subtracts it | fixed |
+| [702](702-leaves-are-too-light.md) | Leaves are lighter than min_child_weight, and some have no row | fixed |
+| [703](703-outsider-reads-settings-and-split.md) | A bank that is no member reads a job's settings and its first split | fixed |
+| [704](704-jobs-that-share-a-bank-fail.md) | Two jobs that share a bank both fail | fixed |
+| [705](705-refused-bank-stops-the-job.md) | A refused bank that keeps calling stops the members' job | fixed |
+| [706](706-rows-put-back-are-refused.md) | A bank that puts its rows back, as the error says, is refused | fixed |
+| [707](707-late-bank-waits.md) | A bank that calls after the job has ended waits for an hour | fixed |
+| [708](708-sgd-recipe-fails.md) | The documented rounds of SGDClassifier fail in round 2 | fixed |
+| [709](709-columns-with-two-levels.md) | A model refuses the frame that it was trained on | fixed |
+| [710](710-empty-validation-arrays.md) | Empty validation arrays are refused | fixed |
+| [711](711-noise-feeds-on-itself.md) | The noise of unfinished trees feeds on itself | fixed |
+| [712](712-starts-with-a-slash.md) | Two starts that differ only after a slash count as one | fixed |
+| [713](713-check-initial-takes-no-tree.md) | `check_initial` refuses what `submit` takes | fixed |
+| [714](714-statistics-wait-for-the-cadence.md) | With a cadence, metrics halve the pace of a Flower run | fixed |
+| [715](715-settled-decline-counts.md) | A decline that a revert has settled makes the bank decline sound rounds | fixed |
+| [716](716-resized-tensor-is-declined.md) | After a shape that resizes a tensor, a late bank declines every round | fixed |
+| [717](717-added-normalization.md) | Batch normalization that a new shape adds keeps its discarded statistics | fixed |
+| [718](718-same-name-in-two-groups.md) | Two groups that use one job name at the same time do not take turns | fixed |

@@ -13,8 +13,12 @@ func TestSeedsWithRuns2(t *testing.T) { playFourWithRuns(t, 4) }
 func TestSeedsWithRuns3(t *testing.T) { playFourWithRuns(t, 8) }
 
 func playFourWithRuns(t *testing.T, from uint64) {
-	playUntil(t, 4, 12, func(seed uint64) Scenario { return NewScenario(FirstRunSeed + from + seed) },
-		"run of pieces: ok", "run of pieces: unavailable")
+	playUntil(t, 4, 12, func(seed uint64) Scenario {
+		if seed >= 4 { // No other of the three plays these.
+			seed += 8 + from
+		}
+		return NewScenario(FirstRunSeed + from + seed)
+	}, "run of pieces: ok", "run of pieces: unavailable")
 }
 
 func TestPlantedBugsInRunsAreCaught(t *testing.T) {
