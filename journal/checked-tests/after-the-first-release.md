@@ -7,7 +7,7 @@ Only the attacks on histograms were run. Every other verdict is from reading. Te
 
 | test | verdict |
 | --- | --- |
-| `TestSeedsWithRuns` and its two twins | **Slightly laxer.** Seeds 4 to 7 no longer reach "run of pieces: unavailable", so each test plays up to eight more until one does. Every old seed is still played and checked. But the further seeds are those of the next test, so one seed can now reach the event for all three. Further seeds of each test's own would be as strict |
+| `TestSeedsWithRuns` and its two twins | **Slightly laxer.** Seeds 4 to 7 no longer reach "run of pieces: unavailable", so each test plays up to eight more until one does. Every old seed is still played and checked. But the further seeds are those of the next test, so one seed can now reach the event for all three. Further seeds of each test's own would be as strict, and each test has since been given those |
 | `TestAWaitingBankSendsAgainWhatEveryDiskHasLost`, `TestEveryCopyOfAPieceIsGone`, the runbook's test for lacking pieces, and two in `test_after_a_loss.py` | They follow [bug 612](../bugs/612-a-receipt-behind-an-entry-on-two-disks.md). They wanted a receipt behind a lost update, and now forbid it. The faults and the final checks are the same |
 | `TestAReceiptFromTheOnlyTwoNodesThatWorkOutlivesTheirDisks` | As strict. It still shows the same loss, as an expected failure |
 | The scenarios `retiring.txt` and `retention.txt` | Stricter. A round expires only with a third copy of its manifest ([bug 611](../bugs/611-a-round-expires-with-its-manifest-on-two-disks.md)) |
@@ -67,7 +67,7 @@ No row shows more bits with groups than the worst does without.
 | promise | verdict |
 | --- | --- |
 | §N58 | It follows the fixes of 273 and 286. A founding that went on with a guess now stops |
-| §N53 | **Its words are unchanged, and no longer hold for a founding.** A file with running statistics or a mask needs a flag or a statement |
+| §N53 | **Its words are unchanged, and no longer hold for a founding.** A file with running statistics or a mask needs a flag or a statement. It is now listed as given up |
 | Promise 11, "with the built-in ledger" | **Narrower**, and no bug's file explains it. A receipt is no longer said to be in three logs of your own etcd, although §F17 extends the other promises to that |
 | "Nodes of two neighbouring releases", and "just one other bank's upload" | Narrower in words. They now say what §V1 and §X5 already said |
 | The opening of the guarantees | It admits that some open bugs break them, and demands the same |
