@@ -13,3 +13,5 @@ An independent review of the design found it at 52238234. A tester of the operat
 **The test.** `TestADeviceThatMayRefuseItsPINIsNotAskedOnAndOn`, and `TestANewKeyIsTakenOnceItsDeviceCanBeReached`.
 
 **The cost.** A command that fails twice for another reason, and does not exit with 75, stops its program. Kubernetes restarts a key holder whatever its status.
+
+**The attack.** An independent tester of the fixes saw no further attempt at the PIN. But `submit` went on for all of `--retry-for`, and then said to try again. The failure is now a refusal that ends the call.

@@ -65,6 +65,9 @@ func (b *backoff) discount(queued time.Duration) { b.since = b.since.Add(queued)
 // wait pauses before the next attempt. If there is to be none, it returns the
 // refusal that explains why.
 func (b *backoff) wait(ctx context.Context, failure error) error {
+	if n, ok := b.env.(*network); ok && n.DeviceRefusal() != nil { // No waiting mends that.
+		return refusal.From(n.DeviceRefusal())
+	}
 	b.findNodes()
 	if b.cause == nil {
 		b.since = b.env.Now()

@@ -20,6 +20,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 )
 
 // A private key may be in a device, such as an HSM, and never leave it. A command then signs with it, so that no
@@ -75,6 +77,13 @@ type deviceRecord struct {
 // ErrDeviceRefuses is in the error of a signing command that this process will not run again.
 var ErrDeviceRefuses = errors.New("it is not run again, or a wrong PIN could lock the device")
 
+// finalFailure is also a refusal, so that no caller goes on trying, or tells a script to try again.
+type finalFailure struct{ error }
+
+func (f finalFailure) Unwrap() []error {
+	return []error{f.error, refusal.New(refusal.BadRequest, "%v", f.error)}
+}
+
 // errDevice is in the error of any signing command that has failed.
 var errDevice = errors.New("the command that signs with the key in its device failed")
 
@@ -95,7 +104,7 @@ func (r deviceRecord) after(err error, complaint []byte) *deviceRecord {
 	case !MayHaveUsedAPIN(r.failure):
 		r.retryAt = time.Now().Add(temporaryPause)
 	case r.mayBeRefusal || namesPIN.Match(complaint):
-		r.failure = fmt.Errorf("%w; %w. See to that, and start this program again", r.failure, ErrDeviceRefuses)
+		r.failure = finalFailure{fmt.Errorf("%w; %w. See to that, and start this program again", r.failure, ErrDeviceRefuses)}
 	default:
 		r.retryAt, r.mayBeRefusal = time.Now().Add(failurePause), true
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 )
 
 // faultyDevice runs the script in a file before each signature, and counts how often it is asked.
@@ -47,7 +48,8 @@ func TestADeviceThatMayRefuseItsPINIsNotAskedOnAndOn(t *testing.T) {
 			endPauses()
 		}
 		isFinal := want < 4
-		if calls() != want || (bank.DeviceRefusal() != nil) != isFinal || MayHaveUsedAPIN(err) != isFinal {
+		if calls() != want || (bank.DeviceRefusal() != nil) != isFinal || MayHaveUsedAPIN(err) != isFinal ||
+			refusal.From(err).Retry == isFinal {
 			t.Errorf("%s: it was run %d times, not %d, and the error is %v", script, calls(), want, err)
 		}
 	}
