@@ -35,3 +35,5 @@ used one after that, and would no longer verify. So only new orders are refused.
 **The test.** `TestRandomRestores` plays rounds, reverts, pins, caps, settings, keys, shapes, backups and restores with two
 operators, against a model that knows only each round's parent. Its nodes, banks and key holders are the real ones, in memory. Its backup is a copy of their
 disks and ledger, so the backup's own format is left to the scripts of `TestRecovery`.
+Seeds 0 to 999 passed at 79582289, and 12 seeds after the later fixes. Of four faults that were put in by hand, the four seeds that CI plays caught three. The fourth was a revert that had
+been taken back, so package `intent` has a test of its own with 2,000 seeds. The older scripts on backups passed with two operators too.

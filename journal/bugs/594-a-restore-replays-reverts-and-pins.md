@@ -13,3 +13,5 @@ An independent tester of the operator's tools found it at 52238234, in three for
 **The test.** `TestRandomRestores`, and `TestRecovery/what-the-operators-last-meant`.
 
 **The cost.** After any lost revert, banks train from a round of the backup, and cannot go on from a good round that only they have.
+
+**The attack.** An independent tester of the fixes tried lost pins, retentions and reverts, three restores from one backup, and a kit that had not seen an approval. All held, but for a model with no round in the backup, which bug 593 tells.

@@ -13,3 +13,5 @@ An independent tester of the operator's tools found it at 52238234. It lets one 
 **The test.** `TestRandomRestores`, and `TestRecovery/what-the-operators-last-meant`.
 
 **The cost.** Operators must propose again after a restore or a recovery. A compromised node can still file an order with such a proposal itself, since the older chains must stay valid.
+
+**The attack.** An independent tester of the fixes tried it on the real programs, and it held.

@@ -13,3 +13,5 @@ An independent tester of the operator's tools found it at 52238234. It is a loss
 **The test.** `TestRecovery/what-the-operators-last-meant`, and `TestARevertEndsTheProposalOfAnother`.
 
 **The cost.** A second revert to the same round needs the flag.
+
+**The attack.** An independent tester of the fixes tried it on the real programs, and it held.

@@ -13,3 +13,5 @@ An independent tester of the operator's tools found it at 52238234. It is a leak
 **The test.** `TestTheAuditLogsAccountForARound`.
 
 **The cost.** The log does not say whose complaint was refused unread.
+
+**The attack.** An independent tester of the fixes tried it on the real programs, and it held.

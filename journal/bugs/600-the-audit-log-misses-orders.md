@@ -13,3 +13,5 @@ An independent tester of the operator's tools found it at 52238234.
 **The test.** `TestOnlyOrdersOfTheSameChainCountAsRotatedAway`, and `TestRecovery/a-model-is-removed`.
 
 **The cost.** The ledger keeps a removed model's orders, as it keeps the first model's.
+
+**The attack.** An independent tester of the fixes tried it on the real programs, and it held.

@@ -13,3 +13,5 @@ An independent tester of the operator's tools found it at 52238234.
 **The test.** `TestRecovery/what-the-operators-last-meant`.
 
 **The cost.** Nothing.
+
+**The attack.** An independent tester of the fixes tried it on the real programs, and it held.

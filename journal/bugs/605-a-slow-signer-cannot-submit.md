@@ -13,3 +13,5 @@ An independent review of the design found it at 52238234.
 **The test.** `TestAWaitForASignatureIsNotANodesSilence`.
 
 **The cost.** With a key in a device, the first call to each node takes one more round trip.
+
+**The attack.** An independent tester of the fixes tried it on the real programs, and it held.

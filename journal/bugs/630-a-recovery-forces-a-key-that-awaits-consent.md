@@ -13,3 +13,5 @@ An independent tester of the operator's tools found it at 52238234. It stops the
 **The test.** `TestResume/a-key-that-awaits-consent`.
 
 **The cost.** The authority signs once more for each such key.
+
+**The attack.** An independent tester of the fixes tried it on the real programs, and it held.
