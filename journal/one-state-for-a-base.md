@@ -17,7 +17,8 @@ Each had been tested alone. The bugs had five causes, and this page has the choi
 A note in each save has its number, every other model's round, and the tensors that it leaves out. Going back skips a head if any of those rounds is discarded.
 
 "Leave out what any model shares" is wrong for stages, where a second model keeps private what a finished first one shared. So it holds only for a loop that is running: one that the program still has,
-whose `run` or Trainer has not ended, and none of whose tensors a later loop shares. A later stage that shares the same tensors has a head of its own. A program that drops a model gets that model's part from its last update.
+whose `run` or Trainer has not ended, and none of whose tensors a later loop shares. A loop that has not yet exchanged beside this one may be a partner, or a finished stage that was only loaded. Nothing tells which, so until then its tensors are saved, but encrypted.
+A later stage that shares the same tensors has a head of its own. A program that drops a model gets that model's part from its last update.
 
 **A wrong guess.** Loading that update made the other loop take it for the tensors' first values, and so for constants, if its average was near. An old test caught the difference of 2e-6.
 

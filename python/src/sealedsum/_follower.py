@@ -124,15 +124,18 @@ class Follower:
         self, aggregate: Aggregate, holder: Holder, deadline: Deadline, *, is_reverted: bool
     ) -> None:
         member, judge, manifest = self._member, self._judge, aggregate.manifest
+        held = 0 if is_reverted else member.round
 
         def load(base: Base) -> None:
             if holder.accept is None:
-                judge.prepare(manifest, None, deadline)
+                judge.prepare(manifest, held, None, deadline)
                 note = judge.approve(manifest, base, None, deadline)
                 holder.load(member.sharing.spread(base))
                 return note()
             try:
-                judge.prepare(manifest, Scorer(holder.load, holder.accept, self._scores_the_start), deadline)
+                judge.prepare(
+                    manifest, held, Scorer(holder.load, holder.accept, self._scores_the_start), deadline
+                )
                 holder.load(member.sharing.spread(base))
                 judge.approve(manifest, base, holder.accept, deadline)()
             except (

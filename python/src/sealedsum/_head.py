@@ -52,10 +52,10 @@ class Head:
     def restore(self, model: Tensors, origin: Origin, last_base: Callable[[list[str]], Base]) -> Model:
         """Returns the saved private tensors. One that a new shape took out of the base is in last_base."""
         checkpoint = self.file.read()
-        checkpoint = checkpoint and self.network.newest(checkpoint, self._shapes)
+        checkpoint = checkpoint and self.network.newest(self.network.open(checkpoint), self._shapes)
         trained = self._recall(checkpoint, origin) & origin.own
         if checkpoint is None:
-            own = self._shapes.keys() - self.network.shared_now().keys()
+            own = self._shapes.keys() - self.network.of_running_loops().keys()
             self._is_in_doubt = any(map(self._roles.is_learned, own))
             return {}
         self.saved_in = self.fitted_to = checkpoint.round
@@ -80,7 +80,8 @@ class Head:
         """Is called before a bank's first base is loaded. It need not have saved a head by then."""
         if self.fitted_to is None and (self._shapes or self._roles.holders):
             head, private = self._snapshot(model, 0, has_trained=False)
-            self._earlier.keep_first(Checkpoint(0, head.tensors | self._untouched.marks(private, False)))
+            marks = self._untouched.marks(private, False)
+            self._earlier.keep_first(self.network.seal(Checkpoint(0, head.tensors | marks)))
             self.backbone.record(model, self.file.check)
 
     def go_back(
@@ -104,6 +105,7 @@ class Head:
             if any(map(self._is_needed, own)):
                 raise self._cannot_go_back("no head")
             return
+        earlier = self.network.open(earlier)
         saved, hashes, note = earlier.tensors, hashes_in(earlier), Note.of(earlier)
         found = _tensors.find_some(own, saved)
         private = {n: saved[kept] for n, kept in found.items() if self._fits(n, model[n], saved, kept)}
@@ -162,7 +164,7 @@ class Head:
     def _write(self, checkpoint: Checkpoint) -> None:
         if self.fitted_to not in (None, checkpoint.round) and (self._shapes or self._roles.holders):
             self._earlier.keep(self.fitted_to or 0)
-        self.file.write(checkpoint)
+        self.file.write(self.network.seal(checkpoint))
         self.fitted_to = checkpoint.round
 
     def _to_load(self, private: Model, checkpoint: Checkpoint) -> Model:
@@ -176,7 +178,7 @@ class Head:
 
     def keep(self, origin: Origin) -> None:
         """Goes on with the model's own private tensors, and allows the checkpoint to be replaced."""
-        checkpoint = None if origin.head is OwnHead.NEW else self.file.read_if_sound()
+        checkpoint = None if origin.head is OwnHead.NEW else self._read_if_sound()
         self.network.note = Note.of(checkpoint)
         trained, recorded = self._recall(checkpoint, origin), hashes_in(checkpoint)
         held = self._held_in(checkpoint)
@@ -191,9 +193,13 @@ class Head:
         if old := self.file.take_over():
             log.warning("%s keeps the model's own private head. The saved one is in %s", self._bank.name, old)
 
+    def _read_if_sound(self) -> Checkpoint | None:
+        checkpoint = self.file.read_if_sound()
+        return checkpoint and self.network.open(checkpoint)
+
     def lacks(self, restored: frozenset[str]) -> bool:
         """Whether the checkpoint has a tensor that the model does not, apart from those restored."""
-        held = self._held_in(self.file.read_if_sound())
+        held = self._held_in(self._read_if_sound())
         return not all(name in restored or self._has(name, array) for name, array in held.items())
 
     def _recall(self, checkpoint: Checkpoint | None, origin: Origin) -> set[str]:

@@ -1,5 +1,6 @@
 """Decides whether a bank adopts a new base. journal/declining-a-base.md has the reasons and the numbers."""
 
+import hashlib
 import json
 import math
 from collections.abc import Callable, Iterable, Mapping
@@ -85,8 +86,9 @@ class Judge:
 
     def __init__(self, member: Member, accept: Accept | None) -> None:
         self._member, self._file = member, Adopted(member.bank)
-        self._rule = str(getattr(accept, "__qualname__", type(accept).__qualname__))
-        """Another rule has other scores, or none."""
+        rule = getattr(accept, "__qualname__", type(accept).__qualname__)
+        self._rule = hashlib.sha256(repr((rule, sorted(self._keys()))).encode()).hexdigest()
+        """Scores count only for the rule that gave them, and for the shape that the model had then."""
         self.round = 0
         """The last round that the bank adopted."""
         self._samples: Samples = {}
@@ -117,7 +119,9 @@ class Judge:
 
     @property
     def _is_scored(self) -> bool:
-        return bool(self._notes.get("scored_by", self._notes.get("scores") and self._rule) == self._rule)
+        if "scored_by" in self._notes:
+            return bool(self._notes["scored_by"] == self._rule)
+        return bool(self._notes.get("scores")) and self._samples.keys() == self._keys()  # from release 0.1.0
 
     def _samples_of(self, base: Tensors) -> Samples:
         """Distances between such samples are about those between the trained weights."""
@@ -128,9 +132,12 @@ class Judge:
     def _keys(self) -> set[str]:
         return {_key(name, self._member.base[name].shape) for name in self._member.parameters}
 
-    def prepare(self, manifest: Manifest, scorer: "Scorer | None", deadline: Deadline) -> None:
-        """Gets whatever is missing to judge a new base. It may leave an earlier one in the model."""
-        member, last = self._member, max(self._member.round, self.compares_with)
+    def prepare(self, manifest: Manifest, held: int, scorer: "Scorer | None", deadline: Deadline) -> None:
+        """Gets whatever is missing to judge a new base. It may leave an earlier one in the model.
+
+        held is the round that the model has, or 0 if that is discarded.
+        """
+        member, last = self._member, max(held, self.compares_with)
         has_samples = not self._keys().isdisjoint(self._samples) and last == self.compares_with
         if has_samples and (scorer is None or self._is_scored):
             return

@@ -13,12 +13,14 @@ from typing import IO, Any
 
 import numpy as np
 import safetensors.numpy
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from sealedsum import _checkpoint, _values
 from sealedsum._bank import Bank
 from sealedsum._checkpoint import Checkpoint
 from sealedsum._command import flags
-from sealedsum._shelf import SealedFile
+from sealedsum._records import Model
+from sealedsum._shelf import KEY_BYTES, NONCE_BYTES, SealedFile
 from sealedsum.errors import CheckpointError, VerificationFailed
 
 ROUND_BYTES = OFFSET_BYTES = 8
@@ -107,3 +109,34 @@ class Adopted(LastUpdate):
     """What the bank knows of the last base that it adopted. See `Judge`."""
 
     SUFFIX, PURPOSE = ".adopted", "adopted base"
+
+
+class SealedPart(LastUpdate):
+    """Some tensors of a checkpoint, which are encrypted under a key of their own."""
+
+    PURPOSE, PREFIX = "part of a head", "sealed/"
+
+    def seal(self, tensors: Model) -> Model:
+        key = os.urandom(KEY_BYTES)
+        sealed = {self.PREFIX: self._pipe(key)}
+        for name, array in tensors.items():
+            plain, nonce = (
+                safetensors.numpy.save({name: np.asarray(array, order="C")}),
+                os.urandom(NONCE_BYTES),
+            )
+            sealed[self.PREFIX + name] = nonce + AESGCM(key).encrypt(nonce, plain, None)
+        return {name: np.frombuffer(content, np.uint8) for name, content in sealed.items()}
+
+    def open(self, tensors: Model) -> Model:
+        """Returns a checkpoint's tensors with those decrypted."""
+        try:
+            cipher = AESGCM(self._pipe(tensors[self.PREFIX].tobytes(), "--decrypt"))
+        except VerificationFailed as error:
+            raise CheckpointError(
+                f"a part of the saved head is another kit's. {_checkpoint.REMEDY}"
+            ) from error
+        opened = {name: array for name, array in tensors.items() if not name.startswith(self.PREFIX)}
+        for name in tensors.keys() - opened.keys() - {self.PREFIX}:
+            nonce, sealed = tensors[name][:NONCE_BYTES].tobytes(), tensors[name][NONCE_BYTES:].tobytes()
+            opened |= safetensors.numpy.load(cipher.decrypt(nonce, sealed, None))
+        return opened

@@ -39,6 +39,8 @@ class LiveBase:
         self.is_running = True
         """Is false once its loop has ended, or another model has taken over some of them."""
         self.has_caught_up, self.model, self.round = False, "", 0
+        self.has_exchanged = False
+        """Whether it has, since the last loop joined."""
         self.job: object = None
         """The Trainer's run that it belongs to. Nothing tells a callback if that ends with an exception."""
         self.member: Callable[[], Member | None] = lambda: None
@@ -120,6 +122,7 @@ class Uses:
         self.made = frozenset(tensors.keys() - self.loaded - trained)
         """The tensors that nothing has trained or loaded."""
         self._shared: set[str] = set()
+        self._job: object = None
 
     def _at_this_bank(self, name: str) -> list[Use]:
         return [use for path, use in self._of[name].items() if path.parent == self._own.parent]
@@ -132,10 +135,12 @@ class Uses:
         self._shared = self._tensors.keys() - set(member.sharing.private)
         own = LiveBase(tensor for name, tensor in self._tensors.items() if name in self._shared)
         own.member, own.model, own.job = ref(member), member.bank.model, job
+        self._job = job
         for name, uses in self._of.items():
             was_loaded = self._own in uses and uses[self._own].was_loaded
             uses[self._own] = Use(own, name, name in self._shared, was_loaded)
             for use in self._of_other_models(name):
+                use.base.has_exchanged = False
                 is_of_another_job = use.base.job is not None and use.base.job is not job
                 if is_of_another_job or (use.is_shared and name in self._shared):
                     use.base.is_running = False
@@ -163,6 +168,7 @@ class Uses:
             is_running = base.is_running and member is not None
             # An earlier stage that shared the same tensors has a network of its own, with its own head.
             if is_running or self._shared.isdisjoint(shared[base]):
-                names = frozenset(shared[base])
-                others.append(Other(base.model, round, names, common[base], is_running, base.has_caught_up))
+                takes_turns = base.has_exchanged or (base.job is not None and base.job is self._job)
+                states = is_running, base.has_caught_up, takes_turns
+                others.append(Other(base.model, round, frozenset(shared[base]), common[base], *states))
         return others

@@ -18,7 +18,7 @@ from sealedsum import _checkpoint, _tensors
 from sealedsum._bank import Bank
 from sealedsum._checkpoint import Checkpoint
 from sealedsum._first_values import FirstValues
-from sealedsum._last_update import Adopted, LastUpdate
+from sealedsum._last_update import Adopted, LastUpdate, SealedPart
 from sealedsum._records import Model, Status
 from sealedsum._roles import Role, Roles
 from sealedsum._rounds import Rounds
@@ -26,7 +26,7 @@ from sealedsum._storable import EXTRA
 from sealedsum._untouched import UNTOUCHED
 from sealedsum._values import Base
 from sealedsum._waiting import Deadline
-from sealedsum.errors import Abandoned, BadRequest, Expired
+from sealedsum.errors import BadRequest
 
 NOTE = "network/"
 
@@ -42,6 +42,8 @@ class Other:
     """The tensors that are private to both, each with the other loop's name for it."""
     is_running: bool
     has_its_base: bool
+    takes_turns: bool
+    """Whether it has exchanged since the last loop joined, or belongs to the same Trainer."""
 
 
 @dataclass(frozen=True)
@@ -56,6 +58,10 @@ class Note:
     """Each other model's `Other.common`."""
     model: str = ""
     """Tells a checkpoint from a copy of it."""
+    partners: list[str] = field(default_factory=list)
+    """The models whose loops have been seen to take turns with this one."""
+    sealed: dict[str, tuple[str, int]] = field(default_factory=dict)
+    """For each tensor that is kept encrypted, the model that shares it, and that model's last receipt."""
 
     @classmethod
     def of(cls, saved: Checkpoint | None) -> "Note":
@@ -117,7 +123,10 @@ class Network:
             note, theirs = self.note, Note.of(saved)
             rounds = {one: n for one, n in theirs.rounds.items() if one != self._bank.model}
             rounds = note.rounds | rounds | {model: saved.round}
-            self.note = Note(theirs.order, rounds, note.left_out | shared, note.common | {model: common})
+            left_out, commons = note.left_out | shared, note.common | {model: common}
+            self.note = replace(note, order=theirs.order, rounds=rounds, left_out=left_out, common=commons)
+            if self._bank.model in theirs.partners:
+                self.note = replace(self.note, partners=[*note.partners, model])
         return Checkpoint(own.round, tensors)
 
     def _present(self, note: Note) -> Note:
@@ -126,8 +135,15 @@ class Network:
         common = {one.model: one.common for one in others}
         return replace(note, rounds=note.rounds | rounds, common=note.common | common)
 
+    def _partners(self) -> set[str]:
+        return {*self.note.partners, *(one.model for one in self.others() if one.takes_turns)}
+
     def shared_now(self) -> dict[str, str]:
-        """Returns the model of each tensor that a running loop shares."""
+        """Returns the model of each tensor that a running partner shares."""
+        partners = self._partners()
+        return {name: model for name, model in self.of_running_loops().items() if model in partners}
+
+    def of_running_loops(self) -> dict[str, str]:
         return {name: one.model for one in self.others() if one.is_running for name in one.shared}
 
     def next_note(self, private: Container[str], *, has_trained: bool) -> Note:
@@ -136,17 +152,54 @@ class Network:
         left_out = {name: model for name, model in left_out.items() if name in private}
         return self.ordered(replace(self._present(self.note), left_out=left_out))
 
+    def seal(self, head: Checkpoint) -> Checkpoint:
+        """Encrypts the tensors of any loop that runs and has taken no turn yet.
+
+        They may become its update. Or it has only loaded an earlier stage, and this loop trains them on.
+        """
+        idle = [one for one in self.others() if one.is_running and not one.shared.isdisjoint(head.tensors)]
+        if not idle:
+            return head
+        receipts = {one.model: self._bank_of(one.model)._last_receipt() for one in idle}
+        sealed = {
+            n: (one.model, receipts[one.model]) for one in idle for n in one.shared & head.tensors.keys()
+        }
+        plain = {name: array for name, array in head.tensors.items() if name not in sealed}
+        encrypted = SealedPart(self._bank).seal({name: head.tensors[name] for name in sealed})
+        return Checkpoint(head.round, plain | encrypted | replace(Note.of(head), sealed=sealed).as_tensors())
+
+    def open(self, head: Checkpoint) -> Checkpoint:
+        """Undoes `seal`, but leaves out the tensors of a model that has had a turn since."""
+        if not (note := Note.of(head)).sealed:
+            return head
+        left_out = dict(note.left_out)
+        for model, receipt in dict(note.sealed.values()).items():
+            with suppress(BadRequest):  # The model has been removed.
+                if self._bank_of(model)._last_receipt() != receipt:
+                    left_out |= {name: model for name, (owner, _) in note.sealed.items() if owner == model}
+        tensors = {
+            n: one for n, one in SealedPart(self._bank).open(head.tensors).items() if n not in left_out
+        }
+        return Checkpoint(head.round, tensors | replace(note, left_out=left_out, sealed={}).as_tensors())
+
     def ordered(self, note: Note) -> Note:
         """The clock orders the saves of programs that each train only some of the models."""
         folder = self._bank.checkpoint.parent
         _last_order[folder] = max(time.time_ns(), self.note.order + 1, _last_order.get(folder, 0) + 1)
         present = self._present(note)
         rounds = dict.fromkeys(present.rounds, 0) | note.rounds
-        return Note(_last_order[folder], rounds, note.left_out, present.common, self._bank.model)
+        return Note(
+            _last_order[folder],
+            rounds,
+            note.left_out,
+            present.common,
+            self._bank.model,
+            sorted(self._partners()),
+        )
 
     def note_added(self, absent: Iterable[str]) -> None:
         """Finds those of some tensors that a new shape has added to another model."""
-        missing, found = set(absent) - self.note.left_out.keys(), self.shared_now()
+        missing, found = set(absent) - self.note.left_out.keys(), self.of_running_loops()
         if missing - found.keys():
             found |= self.in_layouts(self.note.rounds)
         added = {name: model for name, model in found.items() if name in missing}
@@ -210,7 +263,7 @@ def _last_values(bank: Bank, deadline: Deadline) -> Base:
     given = {tensor["name"] for tensor in bank._last_heard(adopted.round)["model"]}
     if last := LastUpdate(bank).read():
         return {name: values for name, values in last.tensors.items() if name in given}
-    with suppress(Expired, Abandoned):
-        base = bank.fetch(adopted.round, wait=deadline.left()).tensors
-        return {name: base[name] for name in given if not _tensors.is_statistic(name)}
-    return {}
+    rounds = Rounds(bank)
+    aggregate = rounds.earlier(adopted.round, deadline) or rounds.latest(deadline)
+    base = aggregate.without_local().tensors if aggregate else {}
+    return {name: values for name, values in base.items() if not _tensors.is_statistic(name)}

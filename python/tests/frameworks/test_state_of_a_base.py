@@ -330,6 +330,25 @@ def test_a_later_stage_keeps_its_training_of_what_an_earlier_one_shared(
     assert first.round == 1
 
 
+def test_a_stage_that_is_only_loaded_can_be_trained_on(cluster: LocalCluster) -> None:
+    cluster.add_model("cards", shared_tensors(Model("cards"), "cards"))
+    play(cluster, Model("cards"), 1)
+    for _ in range(2):
+        (first := SharedBase(cluster.banks()[0], model := Model("cards"))).catch_up()
+        (second := SharedBase(cluster.banks("cards")[0], model, shared="cards")).run(
+            model.step, until_round=2
+        )
+        assert first.round == 1 and model.steps_of("base", "head") == [3, 3]
+    assert model["base"].detach().numpy().tobytes() not in second.bank.checkpoint.read_bytes()
+
+
+def test_a_new_shape_is_scored_as_it_starts(cluster: LocalCluster, tmp_path: Path) -> None:
+    accept = NoWorse(lambda model: sum(1 - weight.mean() for weight in model.parameters()))
+    play(cluster, Model(), 1, accept=accept)
+    reshape(cluster, shared_tensors(Model("added"), private="head"), tmp_path)
+    assert play(cluster, Model("added"), 3, accept=accept, shared="*", private="head").round == 3
+
+
 def test_models_that_are_trained_in_turn_have_one_head(cluster: LocalCluster) -> None:
     cluster.add_model("cards", shared_tensors(Model("cards"), "cards"))
     for day in 1, 2, 3:
