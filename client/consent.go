@@ -123,10 +123,29 @@ func (b *Bank) OpeningsIn(number uint64) (openings []Opening, _ error) {
 	if err == nil {
 		err = b.choices.read()
 	}
-	for _, o := range model.Openings(layouts, b.choices.get().AcceptedShares[b.modelName()]) {
+	shares, unread := b.shares()
+	for _, o := range shares.Openings(layouts) {
 		openings = append(openings, Opening(o))
 	}
-	return openings, err
+	return openings, cmp.Or(err, unread)
+}
+
+func (b *Bank) shares() (s model.Shares, err error) {
+	s.Patterns = b.choices.get().AcceptedShares[b.modelName()]
+	if len(s.Patterns) > 0 {
+		s.Spent, err = b.state.SpentConsents()
+	}
+	return s, err
+}
+
+// spendConsents ends the consent to share whatever the bank now trains in private again.
+func (b *Bank) spendConsents(layouts []model.Layout, s model.Shares) error {
+	for name, times := range model.TakenBack(layouts) {
+		if err := b.state.SpendConsents(name, times, len(s.Patterns)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (b *Bank) modelName() string { return cmp.Or(b.cluster.Model(), policy.FirstModel) }
@@ -140,6 +159,10 @@ func (b *Bank) checkTensorsAgreed(n round.Number) error {
 	}
 	if b.layoutIn(n).IsSealed() {
 		return refusal.New(refusal.Terms, "%v", model.ErrSealed)
+	}
+	shares, err := b.shares()
+	if err := cmp.Or(err, b.spendConsents(layouts, shares)); err != nil {
+		return err
 	}
 	choices, name := b.choices.get(), b.modelName()
 	refuse := func(flag, change string, tensors []string) error {
@@ -155,7 +178,7 @@ func (b *Bank) checkTensorsAgreed(n round.Number) error {
 	}
 	return cmp.Or(
 		refuse("--share", "round %d would share %s, which used to stay at the bank",
-			model.Exposed(model.Openings(layouts, choices.AcceptedShares[name]))),
+			model.Exposed(shares.Openings(layouts))),
 		refuse("--buffer", "in round %d the outer optimizer would leave out %s", stepped.Buffers),
 		refuse("--trained", "in round %d the outer optimizer would begin to step %s", stepped.Trained),
 		refuse("--restrict", "round %d makes %s non-negative, constant or tied, so operators would see which banks' "+

@@ -14,3 +14,6 @@ A newly shared name needs consent if it is one of those, holds one, or is held b
 **What it cost.** To go back to an earlier shape now takes each bank's `model accept --share`, even if the tensor had only been renamed meanwhile.
 
 **The attack.** Reading the fix again showed that a shape which made the tensor a constant first hid that it was dropped afterwards. Any listed name that a shape leaves out now counts.
+
+An independent tester found that one consent covered every later sharing, also after the bank had trained the tensor in private again. The state folder now notes which patterns are spent, once the bank submits to a round
+that has taken the tensor back (the script `spent-consent`). A consent under `--restrict` still lasts.

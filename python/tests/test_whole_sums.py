@@ -143,3 +143,11 @@ def test_a_model_for_statistics_does_not_wait_for_the_cadence_of_training() -> N
         command("settings", "--kit", cluster.operator_kit, "--cadence", "1h")
         cluster.add_model("statistics", Statistics.layout())
         assert [total(cluster.banks("statistics"), [7], round) for round in (1, 2)] == [[7], [7]]
+
+
+def test_a_program_that_stops_before_its_first_sum_of_new_rows_can_be_started_again() -> None:
+    with local_cluster(Statistics.layout(), banks=1) as cluster:
+        for _ in range(2):
+            assert [total(cluster.banks(), [round], round) for round in (1, 2)] == [[1], [2]]
+            later = Statistics(cluster.banks()[0], round=3, wait=PATIENCE_S, new_rows=True)
+        assert later.sum(3) == 3

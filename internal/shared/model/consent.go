@@ -120,14 +120,46 @@ type Opening struct {
 }
 
 // Openings leaves out the tensors that patterns name.
-func Openings(layouts []Layout, patterns []string) (openings []Opening) {
+func Openings(layouts []Layout, patterns []string) []Opening {
+	return Shares{Patterns: patterns}.Openings(layouts)
+}
+
+// Shares is a bank's consent to share tensors.
+type Shares struct {
+	Patterns []string
+	// Spent says for some tensors how many of the first patterns no longer cover them.
+	Spent map[string]int
+}
+
+func (s Shares) cover(name string) bool {
+	return matchesAny(s.Patterns[min(s.Spent[plainName(name)], len(s.Patterns)):], name)
+}
+
+// TakenBack returns the tensors that new shapes have begun to share, and how often, if the last does not share them.
+func TakenBack(layouts []Layout) map[string]int {
+	times, wasShared := map[string]int{}, layouts[0].sharedNames()
+	for _, l := range layouts[1:] {
+		isShared := l.sharedNames()
+		for name := range isShared {
+			if !wasShared[name] {
+				times[name]++
+			}
+		}
+		wasShared = isShared
+	}
+	maps.DeleteFunc(times, func(name string, _ int) bool { return wasShared[name] })
+	return times
+}
+
+// Openings leaves out the tensors that s covers.
+func (s Shares) Openings(layouts []Layout) (openings []Opening) {
 	var wasShared, wasListed map[string]bool
 	kept, inTheEnd := map[string]bool{}, layouts[len(layouts)-1].sharedNames()
 	for i, l := range layouts {
 		var opened []string
 		for _, t := range l.Shared() {
 			name := plainName(t.Name)
-			if i > 0 && !wasShared[name] && inTheEnd[name] && !matchesAny(patterns, t.Name) {
+			if i > 0 && !wasShared[name] && inTheEnd[name] && !s.cover(t.Name) {
 				opened = append(opened, t.Name)
 				kept[name] = kept[name] || staysUnlisted(name) && t.Dtype == ""
 			}

@@ -54,6 +54,9 @@ class Cohort:
                 self.begin(first)
         if first == round:
             return None
+        if banks is None and round <= latest < first:
+            self._bank.fetch(round, wait=wait)  # The client sends nothing to a round whose result it has.
+            return None
         if banks is None and latest < first and round < first:
             raise AlreadySent(
                 f'this bank has offered an answer to round {first} of "{self._bank.model}", which may '
