@@ -13,4 +13,5 @@ So they did from `itertuples` with column names that are no identifiers, and fro
 
 **What it cost.** Banks must give a query's columns the same names. The lone column `count` of such a table is still a plain array.
 
-**The attack.** None has been made yet.
+**The attack.** An independent tester found that a single row of totals was refused too, which is mended. And a round that 0.1.0 answered with such rows now gets `Duplicate` when the call is repeated.
+That stays, since the stored totals went by position and may be wrong. To read them all the same, pass each row as a tuple.

@@ -111,7 +111,7 @@ def _fields_of(record: Any) -> list[Any] | None:
 def check_is_no_tally(data: Any) -> None:
     """Refuses what `value_counts` gives in Polars, whose rows come in any order, with their labels beside."""
     columns = [] if hasattr(data, "axes") else list(getattr(_axes(data).get(1), "labels", ()))
-    if len(columns) == 2 and columns[1] in ("count", "len"):
+    if len(columns) == 2 and columns[1] in ("count", "len") and len(data) > 1:  # One row has totals.
         raise BadUpdate(
             f'the rows of this table have no labels, so "{columns[0]}" would be summed, and not matched: '
             f"pass dict(table.iter_rows()), {BY_POSITION}"

@@ -171,3 +171,4 @@ def test_labels_that_a_library_has_dropped_are_refused() -> None:
         _labels.read_rows(list(frame.itertuples(index=False)))
     with pytest.raises(sealedsum.BadUpdate, match="would be summed"):
         _labels.check_is_no_tally(pl.Series("region", [1, 2, 2]).value_counts())
+    _labels.check_is_no_tally(pl.DataFrame({"fraud": [0, 1]}).select(pl.col("fraud").sum(), pl.len()))
