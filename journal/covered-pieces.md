@@ -7,7 +7,7 @@
 A node deletes a piece of an open round when all of this holds (`blobs/covered.go`):
 
 1. Its own disk has a sum that includes the piece, and that was sound when it was last written or read.
-2. Three nodes in good standing have signed that sum. They are in three sites, or in as many as have a node that is up.
+2. Three nodes in good standing have signed that sum. They are in three sites, or in as many as have a node that takes work ([685](bugs/685-a-cut-between-two-sites-stops-all-deletion.md)).
 3. The sum is named after the ledger's first receipts, and each receipt's digest is that of the pieces that it lists.
 4. Every shard has an agreed sum of those receipts, and their fingerprints add up to the receipts'.
 

@@ -11,4 +11,4 @@
 
 **Looking at every shard** of 10,000 retained rounds at each change of the ledger would take about a million look-ups. Placements change only with the head, so a node looks once for each head that had nothing to spread.
 
-**What is left.** A cluster of just two zones can still have a shard in one of them while the other's nodes are all marked slow, as before. The status does not yet name a shard that is in too few zones, and the simulation does not check it.
+**What is left.** A cluster of just two zones can still have a shard in one of them while the other's nodes are all marked slow, as before. The status does not yet name a shard that is in too few zones. The simulation checks it at the end of each seed.

@@ -73,7 +73,8 @@ A node waits only when it has something to delete, and for at most 2 s before it
 
 A replica that signs for an update now waits for its whole view too, and not only for the entry. A standby has only a sum, which is of no use without its reports.
 The tests are `TestANodeDeletesNothingOnRecordsThatItsLogLacks`, `TestNoRoundsFilesGoOnRecordsThatTheLogLacks` and `TestAStandbySignsForAnUpdateOnlyOnceItsLogHasTheReportsOfItsSum`. Each of the seven waits, taken out alone, fails one of them.
-The simulation's ledger never loses a write, so no seed could have found this.
+No seed could find this at the time. Now a scenario has every node's log lag by 0.7 s (`lab/simulation/logs.go`). At each deletion and each statement, the oracle takes the writes that the log lacks for lost, and checks what the node would have left.
+It catches both waits if they are taken out. The run does not go on from the shorter ledger, so no seed plays the override itself.
 
 ## The voter in the middle leads
 

@@ -24,6 +24,8 @@ var aims = []struct {
 	{"unverified read", "that was not published", resultsRot, "rotten results asked for"},
 	{"old piece is not checked", "receipt without two durable copies", pieceRotsBeforeItsAck, "new piece rotted"},
 	{"report outlives restart", "with too few copies", reporterLosesItsDisk, "reporter joined again"},
+	{"deletes before its log", "deleted on a write that may be lost", logsLag, "covered piece deleted"},
+	{"signs before its log", "signed on a write that may be lost", logsLag, "log awaited"},
 }
 
 const aimedSeeds = 8
@@ -76,6 +78,17 @@ func longRound(seed uint64) Scenario {
 	s.Nodes, s.UsedRounds, s.Mischief, s.Weights = 3, 0, 0, slices.Repeat([]uint64{1}, 9)
 	s.Latency, s.FaultGap, s.StormRounds, s.StormLength = 2*time.Millisecond, 300*time.Millisecond, 1, 2*time.Minute
 	s.Settings.Manual, s.Settings.Quorum, s.Settings.Deadline = false, len(s.Weights), 30*time.Second
+	return s
+}
+
+// logsLag has nodes see each write well before their logs have it, while they are killed, paused and cut off.
+func logsLag(seed uint64) Scenario {
+	s := longRound(seed)
+	s.LogLag, s.PushBytes, s.FaultGap, s.StormRounds = 700*time.Millisecond, int64(seed%2)-1, 4*time.Second, 2
+	s.Weights, s.Settings.Quorum, s.Settings.RetainRounds = s.Weights[:5], 5, 1
+	s.Faults = slices.DeleteFunc(slices.Clone(Faults), func(f Fault) bool {
+		return !slices.Contains([]string{"kill", "pause", "partition"}, f.Name)
+	})
 	return s
 }
 

@@ -163,6 +163,7 @@ func (o *oracle) isNeeded(it *item) bool {
 // in it may live on in its replacement, or in another file that is durable.
 // The node could know only what it had read by the time that it called.
 func (o *oracle) checkDeletion(m *machine, name string, old *content, calledAt time.Time) {
+	o.checkDeletionOutlivesALoss(m, name, old)
 	left := maps.Clone(m.drive.visible)
 	maps.DeleteFunc(left, func(other string, c *content) bool {
 		// A file that is being written again with the same bytes stays durable throughout.
@@ -253,6 +254,9 @@ func (o *oracle) unrepaired() string {
 		if r.Phase == round.Published {
 			return fmt.Sprintf("round %d has not retired", r.Number)
 		}
+		if flaw := o.inTooFewZones(r); flaw != "" {
+			return flaw
+		}
 		for shard, result := range r.Results {
 			for _, name := range r.ResultReplicas[shard] {
 				if f := o.w.machine(name).drive.durable; !f.holds(result.Sum) || !f.holds(result.Aggregate) {
@@ -280,6 +284,26 @@ func (o *oracle) unrepaired() string {
 			if slices.ContainsFunc(m.drive.visible[name].items, func(it *item) bool { return !o.isNeeded(it) }) {
 				return fmt.Sprintf("%s still has %s", m.name, name)
 			}
+		}
+	}
+	return ""
+}
+
+// inTooFewZones names a shard of an open or a retired round that lacks a zone, although a node there takes work.
+func (o *oracle) inTooFewZones(r *round.Round) string {
+	working := map[string]bool{}
+	for _, node := range o.state.Nodes {
+		if !node.Down && !node.Draining && !node.Quiet && !node.Slow {
+			working[node.Zone] = true
+		}
+	}
+	for _, replicas := range slices.Concat(append(slices.Clone(r.Groups), r.ResultReplicas)...) {
+		zones := map[string]bool{}
+		for _, name := range replicas {
+			zones[o.w.machine(name).record.Zone] = true
+		}
+		if r.Phase != round.Closed && len(zones) < min(len(working), round.Replicas) {
+			return fmt.Sprintf("round %d has a shard on %v, in %d zones of %d", r.Number, replicas, len(zones), len(working))
 		}
 	}
 	return ""

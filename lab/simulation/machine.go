@@ -128,7 +128,7 @@ func (w *world) boot(m *machine) {
 	view := ledger.New(kv{p}, w.federation.Policy(w.genesis()), m.record.Name, log)
 	p.node = aggregator.NewMachine(aggregator.MachineConfig{
 		Self: m.record, AckKey: ed25519.NewKeyFromSeed(w.dice(m.name).bytes(ed25519.SeedSize)),
-		Ledger: view, Peers: others, SumBytes: w.SumBytes, PushBytes: w.PushBytes, Log: log,
+		Ledger: view, Peers: others, SumBytes: w.SumBytes, PushBytes: w.PushBytes, AwaitLogs: p.logsWait(), Log: log,
 	}).NewNode(aggregator.Config{
 		Ledger: view, Disk: linkingDisk{disk{p}}, Peers: others, Signer: w.federation.Node(m.record.Name),
 		Workers: w.Workers, CacheBytes: w.CacheBytes, Log: log,

@@ -32,6 +32,7 @@ type oracle struct {
 	items   map[round.Hash]*item
 	forged  map[round.Hash]*machine // false partial sums, and who signed each
 	outages []outage
+	writes  []write // only while the logs lag
 }
 
 // history is what has happened in a round, including what the ledger forgets.
@@ -117,6 +118,7 @@ func (o *oracle) read() bool {
 	}
 	close(o.changed)
 	o.state, o.changed = state, make(chan struct{})
+	o.noteWrite()
 	return true
 }
 
@@ -384,7 +386,7 @@ func (o *oracle) checkDrop(r *round.Round) {
 		o.w.violate("round %d expired with only %d later rounds retained", r.Number, len(kept))
 	}
 	if r.Phase != round.Retired {
-		o.checkManifestCopies(r, "expired", 2)
+		o.checkManifestCopies(r, "expired", o.disksNeeded(r))
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -67,8 +68,10 @@ func (o *oracle) spansZones(nodes []round.NodeName) bool {
 	return len(zones) >= min(o.w.Zones, 3)
 }
 
-func (o *oracle) signersOf(sum *item) (nodes []round.NodeName) {
-	group, _ := o.state.Group(sum.place.GroupID) // the oracle follows every group
+func (o *oracle) signersOf(sum *item) []round.NodeName { return signersIn(o.state, sum) }
+
+func signersIn(state *rules.State, sum *item) (nodes []round.NodeName) {
+	group, _ := state.Group(sum.place.GroupID) // the oracle follows every group
 	for _, h := range group.Sums[sum.place.Shard] {
 		if partialID(h.Hash) == sum.hash && !slices.Contains(nodes, h.Report.Node) {
 			nodes = append(nodes, h.Report.Node)

@@ -30,19 +30,10 @@ func (o *oracle) checkMarks(n round.Number) {
 		return
 	}
 	var nodes []round.NodeName
-	staying, working := 0, 0
 	for _, node := range o.state.Nodes {
-		if nodes = append(nodes, node.Name); !node.Draining {
-			staying++
-		}
-		if !node.Down && !slices.Contains(r.Cramped, node.Name) {
-			working++
-		}
+		nodes = append(nodes, node.Name)
 	}
-	needed := 3
-	if working < 3 && staying < 5 {
-		needed = 2
-	}
+	needed := o.disksNeeded(r)
 	for group := range r.Groups {
 		id := round.GroupID{Round: n, Group: group}
 		saved := o.state.Saved(id)
@@ -72,6 +63,23 @@ func (o *oracle) checkMarks(n round.Number) {
 	}
 }
 
+// disksNeeded is three, unless only two nodes of a small cluster work.
+func (o *oracle) disksNeeded(r *round.Round) int {
+	staying, working := 0, 0
+	for _, node := range o.state.Nodes {
+		if !node.Draining {
+			staying++
+		}
+		if !node.Down && !slices.Contains(r.Cramped, node.Name) {
+			working++
+		}
+	}
+	if working < 3 && staying < 5 {
+		return 2
+	}
+	return 3
+}
+
 // hasForGood reports whether a node has a piece, or a sum of it and of no more than so many entries.
 func (o *oracle) hasForGood(node round.NodeName, piece *item, saved int) bool {
 	forms := append([]*item{piece}, o.sumsCovering(piece)[:max(saved+1-piece.receipts, 0)]...)
@@ -87,6 +95,7 @@ func (o *oracle) checkHeld(n round.Number, asked []api.CopiesQuestion, held *api
 		}
 		for _, shard := range held.Shards {
 			piece := o.items[u.pieces[shard].Hash]
+			o.checkStatementOutlivesALoss(o.w.machine(held.Node), piece)
 			if !o.hasForGood(held.Node, piece, o.state.Saved(piece.place.GroupID)) {
 				o.w.violate("false copy: %s signs for shard %d of %s in round %d", held.Node, shard, q.Bank, n)
 			}

@@ -44,6 +44,8 @@ type Scenario struct {
 	Handicap *Fault
 	// Pings lets nodes ping each other, as real ones do. That takes time, so the others have only the probes.
 	Pings bool
+	// LogLag is how long after a write each node's log has it. Only three nodes may have one.
+	LogLag time.Duration
 	// Skewed starts every machine with a wrong wall clock.
 	Skewed bool
 	// Reckless lets faults destroy the last copy of a receipted piece.

@@ -104,6 +104,7 @@ type Store struct {
 	manifests manifestCache
 	trials    singleflight.Group
 	turns     turns
+	deletions deletions
 
 	retirements retirements
 	resent      resent

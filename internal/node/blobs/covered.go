@@ -65,7 +65,7 @@ func (s *Store) newlyCovered(
 		entries         round.Hash
 	}
 	sums, matches := map[round.GroupShard]record.PartialSum{}, map[list]bool{}
-	for _, id := range r.GroupShardsOf(s.self) {
+	for _, id := range append(r.GroupShardsOf(s.self), s.movedShards(r)...) {
 		sum := s.coveringSum(state, id)
 		receipts, _ := state.ReceiptsOf(id.GroupID)
 		if sum.Receipts == 0 || sum.Receipts > len(receipts) {

@@ -11,6 +11,9 @@ import (
 // the slowest disk in journal/hung-disks.md took for a piece.
 const hungFileAfter = time.Minute
 
+// hungRemovalAfter is the same for a folder or many pieces, which may honestly take longer. Only room waits for those.
+const hungRemovalAfter = 5 * hungFileAfter
+
 // underWay lists the reads or the writes of a disk, the oldest first. Its zero value is ready for use.
 type underWay struct {
 	mu         sync.Mutex
@@ -34,21 +37,22 @@ func (u *underWay) begin(file string) (end func()) {
 }
 
 // hang names a file for which the disk hangs, or returns nil.
-func (u *underWay) hang() error {
+func (u *underWay) hang() error { return u.olderThan(hungFileAfter) }
+
+func (u *underWay) olderThan(limit time.Duration) error {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if u.operations.Len() == 0 {
 		return nil
 	}
 	oldest := u.operations.Front().Value.(operation)
-	if age := time.Since(oldest.began); age > hungFileAfter {
+	if age := time.Since(oldest.began); age > limit {
 		return fmt.Errorf("%s has hung for %s", oldest.file, age.Round(time.Second))
 	}
 	return nil
 }
 
-// Any call may be the only one under way when the disk stops, so each is listed. The exception is the removal of
-// a folder or of many pieces, which may honestly take longer, and which no sum or result waits for.
+// Any call may be the only one under way when the disk stops, so each is listed.
 
 func (d *disk) Put(name string, data []byte) error {
 	defer d.writing.begin(name)()
@@ -68,6 +72,16 @@ func (d *disk) link(name, existing string) error {
 func (d *disk) removeFile(name string) error {
 	defer d.writing.begin(name)()
 	return d.Remove(name)
+}
+
+func (d *disk) Remove(name string) error {
+	defer d.removing.begin(name)()
+	return d.Disk.Remove(name)
+}
+
+func (d *disk) RemoveAll(names []string) error {
+	defer d.removing.begin(names[0])()
+	return d.Disk.RemoveAll(names)
 }
 
 func (d *disk) List(dir string) ([]string, error) {

@@ -2,6 +2,8 @@ package blobs
 
 import (
 	"cmp"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -81,4 +83,32 @@ func TestADiskIsUnfitWhicheverKindOfCallHangs(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestARemovalThatHangsHoldsUpNoRepairAndShowsInTheHealth(t *testing.T) {
+	onMemoryDisk(t, round.Retired, func(t *testing.T, x *fixture, disk *blobstest.Disk) {
+		x.listReplicas()
+		x.remote[theResult] = content
+		mended := make(chan struct{})
+		defer close(mended)
+		var hasHung atomic.Bool
+		disk.Intercept(func(op blobstest.Operation, name string) error {
+			if op == blobstest.Remove && strings.HasSuffix(name, PiecesFolder) {
+				hasHung.Store(true)
+				<-mended
+			}
+			return nil
+		})
+		go x.Run(t.Context())
+		time.Sleep(time.Second)
+		x.rot(theResult)
+		time.Sleep(2 * hungFileAfter)
+		if _, err := x.Load(theResult, nil); err != nil || !hasHung.Load() {
+			t.Errorf("the removal has hung: %t, and the result gives %v", hasHung.Load(), err)
+		}
+		time.Sleep(hungRemovalAfter)
+		if x.WriteError() == nil {
+			t.Error("the node is called fit, and its disk will fill")
+		}
+	})
 }

@@ -4,9 +4,12 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/sealedsum/sealedsum/internal/node/place"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -118,5 +121,27 @@ func TestAGroupIsBehindOnlyIfTheOthersAreWellAhead(t *testing.T) {
 		if got := s.GroupsBehind(r); !slices.Equal(got, want) {
 			t.Errorf("with %v receipts, the groups %v are behind, and not %v", receipts, got, want)
 		}
+	}
+}
+
+func TestASumReplacesPiecesOnceItIsInAllTheSitesThatTakeWork(t *testing.T) {
+	s := inZones("aabc")
+	s.Nodes[3].Quiet = true // It sits out a cut, and is never marked down.
+	s.Newest = 1
+	r := &round.Round{Number: 1, Phase: round.Open, Groups: [][]round.ReplicaSet{{{"a00", "b02", "a01"}}}}
+	s.Rounds = map[round.Number]*round.Round{1: r}
+	s = s.Copy()
+	s.AddReceipt(&record.Receipt{Round: 1})
+	id, sum := round.GroupShard{GroupID: round.GroupID{Round: 1}}, record.PartialSum{Receipts: 1}
+	for _, name := range r.Groups[0][0] {
+		report := &record.PartialReport{Round: 1, Node: name, Sums: []record.PartialSum{sum}}
+		s.AddPartialReport(report, identity.Signer{NotAfter: time.Now().Add(time.Hour)})
+	}
+	if !s.ReplacesPieces(id, sum) {
+		t.Error("the pieces wait for a site that has no replica, and the disks fill")
+	}
+	s.Nodes[3].Quiet = false
+	if s.ReplacesPieces(id, sum) {
+		t.Error("the pieces go before a third site that works has the sum")
 	}
 }

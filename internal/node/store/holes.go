@@ -28,7 +28,9 @@ func (p *Packed) RemoveAll(names []string) (err error) {
 		}
 		if k == nil {
 			err = errors.Join(err, p.Remove(name))
-		} else if r, failure := k.lookUp(within); failure == nil {
+			continue
+		}
+		for _, r := range k.allNamed(within) {
 			segments[r.path] = append(segments[r.path], doomed{r, k, within})
 		}
 	}
@@ -36,6 +38,18 @@ func (p *Packed) RemoveAll(names []string) (err error) {
 		err = errors.Join(err, removeRecords(path, records))
 	}
 	return err
+}
+
+// allNamed returns a name's record, and those that it hides.
+func (k *pack) allNamed(name string) (records []record) {
+	if r, err := k.lookUp(name); err == nil {
+		records = append(records, r)
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return slices.Concat(records, slices.DeleteFunc(slices.Clone(k.hidden[name]), func(r record) bool {
+		return slices.Contains(records, r) // It has been replaced just now.
+	}))
 }
 
 // doomed is a record that is to be removed.
@@ -51,6 +65,9 @@ func (d doomed) unindex() {
 	defer d.pack.mu.Unlock()
 	if d.pack.records[d.name] == d.record {
 		delete(d.pack.records, d.name)
+	}
+	if hidden := d.pack.hidden[d.name]; hidden != nil {
+		d.pack.hidden[d.name] = slices.DeleteFunc(hidden, func(r record) bool { return r == d.record })
 	}
 }
 

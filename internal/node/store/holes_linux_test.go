@@ -33,3 +33,23 @@ func TestRemovedRecordsFreeTheirRoomAndLeaveTheirNeighbours(t *testing.T) {
 		}
 	}
 }
+
+func TestARecordThatIsStoredAgainLeavesNoSecondCopy(t *testing.T) {
+	const name, size = "round/pieces/0", 100_000
+	dir := t.TempDir()
+	reopen := func() *Packed { return must.Get(Open(dir, 0)).Pack("pieces") }
+	must.Do(reopen().Put(name, bytes.Repeat([]byte{1}, size)))
+	p := reopen()
+	must.Do(p.Put(name, bytes.Repeat([]byte{1}, size)))
+	if held := p.Bytes("."); held > 3*size/2 {
+		t.Errorf("after a restart, the same %d bytes take %d", size, held)
+	}
+	// A record that has rotted is replaced so, by this process and by the next.
+	must.Do(p.Put(name, bytes.Repeat([]byte{2}, size)))
+	p = reopen()
+	must.Do(p.Put(name, bytes.Repeat([]byte{3}, size)))
+	must.Do(p.RemoveAll([]string{name}))
+	if _, err := reopen().Get(name, nil); !errors.Is(err, fs.ErrNotExist) || p.Bytes(".") > size/2 {
+		t.Errorf("a record that was removed takes %d bytes, and gives %v", p.Bytes("."), err)
+	}
+}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
@@ -52,8 +53,10 @@ func (s *Store) Pack(folder string) *Packed {
 type pack struct {
 	dir string
 
-	mu       sync.Mutex
-	records  map[string]record // nil until the segments have been scanned
+	mu      sync.Mutex
+	records map[string]record // nil until the segments have been scanned
+	// hidden has the records that a later one of the same name has replaced. They are removed with that.
+	hidden   map[string][]record
 	sequence uint64
 	begun    map[string]bool // the names that this process has begun to write
 	unread   []string        // segments that could not be scanned yet
@@ -76,7 +79,7 @@ func (p *Packed) find(name string) (k *pack, within string, err error) {
 	p.mu.Lock()
 	k = p.packs[folder]
 	if k == nil {
-		k = &pack{dir: dir, begun: map[string]bool{}}
+		k = &pack{dir: dir, begun: map[string]bool{}, hidden: map[string][]record{}}
 		p.packs[folder] = k
 	}
 	p.mu.Unlock()
@@ -128,10 +131,13 @@ func (k *pack) lookUp(name string) (r record, err error) {
 }
 
 func (k *pack) index(name string, r record) {
-	if r.sequence > k.records[name].sequence {
-		k.records[name] = r
-	}
 	k.sequence = max(k.sequence, r.sequence)
+	if last := k.records[name]; r.sequence > last.sequence {
+		k.records[name], r = r, last
+	}
+	if r.path != "" && r != k.records[name] && !slices.Contains(k.hidden[name], r) {
+		k.hidden[name] = append(k.hidden[name], r)
+	}
 }
 
 // Put is Store.Put.
@@ -145,7 +151,7 @@ func (p *Packed) Put(name string, data []byte) error {
 // PutAll stores some files of one pack with one write and one fsync. If it fails, any of them may be there.
 func (p *Packed) PutAll(names []string, data [][]byte) error {
 	var k *pack
-	files, bytes := make([]file, len(names)), 0
+	files, size := make([]file, 0, len(names)), 0
 	for i, name := range names {
 		its, within, err := p.find(name)
 		if err != nil {
@@ -155,12 +161,17 @@ func (p *Packed) PutAll(names []string, data [][]byte) error {
 		if its == nil || its != k {
 			return fmt.Errorf("%s is not in one pack with %s: %w", name, names[0], fs.ErrInvalid)
 		}
-		files[i], bytes = file{name: within, data: data[i]}, bytes+len(data[i])
+		if !k.has(within, data[i]) {
+			files, size = append(files, file{name: within, data: data[i]}), size+len(data[i])
+		}
 	}
-	room := min(int64(bytes), maxAppendingBytes)
+	if len(files) == 0 {
+		return nil
+	}
+	room := min(int64(size), maxAppendingBytes)
 	_ = p.appending.Acquire(context.Background(), room) // only a context could fail it
 	defer p.appending.Release(room)
-	return p.withRoom(names[0], bytes, func() error {
+	return p.withRoom(names[0], size, func() error {
 		// A power cut may tear any record of one write, and scan checks only a segment's last.
 		// So a record that could hide an earlier one is written alone.
 		together := len(files)
@@ -174,6 +185,19 @@ func (p *Packed) PutAll(names []string, data [][]byte) error {
 		}
 		return nil
 	})
+}
+
+// has reports whether a record is there already, and reads back as data. A node that has restarted does not know which
+// pieces it has, and would otherwise store those in flight twice, just when all the waiting banks arrive.
+func (k *pack) has(name string, data []byte) bool {
+	k.mu.Lock()
+	r, ok := k.records[name]
+	k.mu.Unlock()
+	if !ok || r.size != int64(len(data)) {
+		return false
+	}
+	stored, hasSoundHeader, err := r.read(nil)
+	return err == nil && hasSoundHeader && bytes.Equal(stored, data)
 }
 
 // begin numbers some files that are about to be written, and reports whether any may replace another.
