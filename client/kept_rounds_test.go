@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/client"
+	"github.com/sealedsum/sealedsum/internal/admin/backup"
 	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
@@ -283,6 +284,32 @@ func TestNoDiskIsSafeWhileAnOlderSnapshotLacksACopy(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		if _, err := w.node("node-0").keeper.Chunk(older, 0); err != nil || w.node("node-0").keeper.Unfinished() > 0 {
 			w.Errorf("it has not got the snapshot back: %v", err)
+		}
+	})
+}
+
+func TestABackupHasTheOlderSnapshotsOfTheLastKeeperOrSaysThatItLacksThem(t *testing.T) {
+	spec := specOfDifferences(3, 0)
+	spec.Nodes = specOf(5, 0, 0).Nodes
+	inTraining(t, spec, func(w *training) {
+		for n := uint64(1); n <= 4; n++ {
+			w.round(n, 0, 1, 2)
+			time.Sleep(5 * time.Second)
+		}
+		keepers := must.Get(w.operator.BaseKeepers(w.Context()))
+		older := must.Get(w.operator.HeldBaseAt(w.Context(), keepers[0])).Former[0]
+		for _, isWithheld := range []bool{false, true} {
+			w.intercept(func(e *exchange) {
+				isOfBase, isLast := strings.Contains(e.URL.Path, "/base"), e.URL.Hostname() == string(keepers[0])
+				if !isOfBase || isLast && !(isWithheld && strings.Contains(e.URL.Path, older.String())) {
+					e.deliver()
+				}
+			})
+			made := must.Get(backup.From(w.operator).Backup(w.Context(), w.TempDir()))
+			saysSo := strings.Contains(strings.Join(made.Warnings, " "), "for the rounds [1]")
+			if hasIt := len(made.FormerBases) == 1; hasIt == isWithheld || saysSo != isWithheld {
+				w.Errorf("the backup has %d older snapshots, and warns %q", len(made.FormerBases), made.Warnings)
+			}
 		}
 	})
 }

@@ -37,7 +37,7 @@ The base and the pinned rounds always have a record, so they need no case of the
 | expiry | those that every working keeper has whole |
 | deletion and scrubbing | this disk's |
 | repair, and so drains and "safe to take away" | this disk's, and one more that another node has |
-| a backup | those that two nodes have, or that a pin names |
+| a backup | those that any node has, and again those that two have |
 | the status | each keeper's |
 
 **The ledger orders the two deletions.** A round expires only when three disks have the snapshot that replaces it. A snapshot goes only when no round starts from it any more. So no keeper decides alone that a newer snapshot will do.
@@ -52,7 +52,7 @@ The old choice of the oldest and the newest would, under this rule, have let no 
 ## The cost
 
 With the default of 12 retained rounds, banks renew the snapshot every sixth round. The nodes keep 12 to 16 rounds, and up to three snapshots as before. No format has changed but for two optional fields in a node's answers.
-A model of whole weights does none of this work. In one of differences, a keeper goes through the retained rounds once for each change of the ledger while a round is past its retention.
+A model of whole weights does none of this work. In one of differences, a keeper goes through the retained rounds a few times every 2 s, and once for each change of the ledger's head.
 
 ## Tests
 

@@ -14,4 +14,7 @@ A damaged snapshot that is replaced is now kept and mended too. If every copy is
 **The tests.** `TestAnOlderSnapshotGetsBackToThreeCopies` was expected to fail, and passes. `TestNoDiskIsSafeWhileAnOlderSnapshotLacksACopy`, `TestTheStatusNamesRoundsThatNoSnapshotLeadsTo` and `TestEveryRetainedRoundCanBeRebuilt` are new.
 The case of the promise check looks at every snapshot again.
 
+**The attack.** An independent tester made a backup while two keepers of five nodes were away. It succeeded without the older snapshots, since it took only those that two nodes had.
+It now takes the last keeper's too, and warns of any round that it has had to leave without one (`TestABackupHasTheOlderSnapshotsOfTheLastKeeperOrSaysThatItLacksThem`).
+
 **The cost.** A keeper reads one chunk of each snapshot every 2 s, where it read one in all. A new keeper copies about three snapshots, and not one.

@@ -12,6 +12,8 @@ Two to six manifests were then on no node. `lineage` and `backup` failed, and a 
 **The fix.** Such a round expires only once its manifest is safe by the same rule as a receipt: on three disks, or on two while a small cluster has only two nodes that work.
 If it is not safe after half of its retention, the next two nodes in the ranking store it too. That goes by the lag itself, so it needs no mark and covers any cause.
 
+The status already warns of files that are on no node. It said nothing of an added model's unless it was asked about that model, and now names the model.
+
 **The tests.** `TestAManifestIsOnThreeDisksWhenItsRoundExpiresThoughAnArchivistLags` wants three copies and no late expiry. The scenario `retiring.txt` had asserted the expiry on two.
 
 **The cost.** Nothing while the archivists keep up. While one lags, two more nodes each write one small file a round, and keep it. If three of those five lag, rounds expire late.

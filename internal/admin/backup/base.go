@@ -38,6 +38,8 @@ type copiedBases struct {
 	former []*snapshot.Pin
 	// silent counts the nodes that did not say which they have.
 	silent int
+	// leftOut are the retained rounds that these do not lead to, although the cluster may have a snapshot that does.
+	leftOut []round.Number
 }
 
 // ledgerAndBases is agreedSnapshot that also copies any bases. They come first, so the ledger has the rounds that pin them.
@@ -65,39 +67,51 @@ func (s Source) ledgerAndBases(ctx context.Context, f folder) (ledger *policy.Sn
 	} else if err != nil {
 		return nil, b, err
 	}
-	needs, err := s.needs(ctx, ledger, kept)
+	course, err := s.cluster.Course(ctx)
 	if err != nil {
 		return nil, b, err
 	}
-	for _, k := range kept {
-		if k == newest || !needs.Keeps(k.Pin) {
+	hasMissedOne := b.silent > 0
+	for _, k := range needed(course, ledger, kept) {
+		if k == newest {
 			continue
 		}
 		isPinned := policy.PinsNeed(ledger.Pins, k.Pin.Tag()) // No other may cost the backup.
-		if err := s.copyBase(ctx, f, k); err == nil {
+		err := s.copyBase(ctx, f, k)
+		switch {
+		case err == nil:
 			b.former = append(b.former, k.Pin)
-		} else if !errors.Is(err, remote.ErrBaseGone) && (isPinned || !refusal.Is(err, refusal.Unavailable)) {
+		case errors.Is(err, remote.ErrBaseGone) || !isPinned && refusal.Is(err, refusal.Unavailable):
+			hasMissedOne = true
+		default:
 			return nil, b, err
 		}
 	}
 	ledger, err = s.agreedSnapshot(ctx)
+	if err == nil && hasMissedOne {
+		b.leftOut = course.Needs(retainedIn(ledger), append(slices.Clone(b.former), b.newest)).Lost
+	}
 	return ledger, b, err
 }
 
-// needs leaves out an unpinned snapshot that only one node has, since that could offer many, and be slow to give them.
-func (s Source) needs(ctx context.Context, ledger *policy.Snapshot, kept []*remote.KeptBase) (snapshot.Needs, error) {
-	course, err := s.cluster.Course(ctx)
-	if err != nil {
-		return snapshot.Needs{}, err
-	}
-	var pins []*snapshot.Pin
+func retainedIn(ledger *policy.Snapshot) snapshot.Retained {
+	return snapshot.Retained{Rounds: ledger.Rounds, Pins: ledger.Pins, RetainRounds: ledger.Settings.RetainRounds}
+}
+
+// needed returns those of some snapshots that a ledger's rounds need. One that a single node has is copied too, but
+// takes the place of no other, since that node may never give it.
+func needed(course *snapshot.Course, ledger *policy.Snapshot, kept []*remote.KeptBase) []*remote.KeptBase {
+	var all, atSeveral []*snapshot.Pin
 	for _, k := range kept {
-		if k.Nodes() >= round.VouchersNeeded || policy.PinsNeed(ledger.Pins, k.Pin.Tag()) {
-			pins = append(pins, k.Pin)
+		all = append(all, k.Pin)
+		if k.Nodes() >= round.VouchersNeeded {
+			atSeveral = append(atSeveral, k.Pin)
 		}
 	}
-	retained := snapshot.Retained{Rounds: ledger.Rounds, Pins: ledger.Pins, RetainRounds: ledger.Settings.RetainRounds}
-	return course.Needs(retained, pins), nil
+	ofAll, ofSeveral := course.Needs(retainedIn(ledger), all), course.Needs(retainedIn(ledger), atSeveral)
+	return slices.DeleteFunc(slices.Clone(kept), func(k *remote.KeptBase) bool {
+		return !ofAll.Keeps(k.Pin) && !ofSeveral.Keeps(k.Pin)
+	})
 }
 
 func (s Source) copyBase(ctx context.Context, f folder, k *remote.KeptBase) error {

@@ -205,7 +205,7 @@ func (k *Keeper) beginCopy(ctx context.Context, p *snapshot.Pin) (*api.WantedChu
 func (k *Keeper) handOver(ctx context.Context, s *rules.State) {
 	unlock := k.lock()
 	own, needed := k.held, slices.Clone(k.former)
-	if own != nil && k.isNeeded(s, own) {
+	if own != nil && k.neededIn(s)(own) {
 		needed = append(needed, own)
 	}
 	unlock()

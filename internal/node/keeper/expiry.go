@@ -4,6 +4,7 @@ package keeper
 
 import (
 	"slices"
+	"sync/atomic"
 
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -63,16 +64,29 @@ func (k *Keeper) noteNeeds(s *rules.State, others []source, haveAllAnswered bool
 	k.settled = slices.DeleteFunc(k.ownNeeds(s).Snapshots, func(p *snapshot.Pin) bool {
 		return len(working) < round.ActiveReplicas || !isSoundAt(working, everybody, p.Tag())
 	})
-	settled := k.settled
-	needs := rules.Needs(func(now *rules.State) func(round.Number) bool {
-		needed := k.needs(now, settled...).Rounds
-		return func(n round.Number) bool { return needed[n] }
-	})
+	needs := k.roundsNeededBy(k.settled)
 	if haveAllAnswered && others == nil && len(own.Tags()) == 0 && !own.IsUnknown {
 		// There is no snapshot yet, but one of this round may come at any moment.
 		needs = func(*rules.State) func(round.Number) bool { return func(n round.Number) bool { return n >= s.Latest } }
 	}
 	k.Rounds.View.Needs.Store(&needs)
+}
+
+// roundsNeededBy is asked at every change of the ledger, and its answer changes only with the head.
+func (k *Keeper) roundsNeededBy(snapshots []*snapshot.Pin) rules.Needs {
+	type answer struct {
+		head   int64
+		needed map[round.Number]bool
+	}
+	var last atomic.Pointer[answer]
+	return func(s *rules.State) func(round.Number) bool {
+		a := last.Load()
+		if a == nil || a.head != s.HeadRevision {
+			a = &answer{s.HeadRevision, k.needs(s, snapshots...).Rounds}
+			last.Store(a)
+		}
+		return func(n round.Number) bool { return a.needed[n] }
+	}
 }
 
 // isSoundAt reports whether each of some nodes has answered that it has a snapshot whole.

@@ -51,23 +51,27 @@ func (k *Keeper) retire(next *kept) error {
 	return nil
 }
 
-// isNeeded reports whether a snapshot adds to those that this disk has whole. The caller has the turn.
-func (k *Keeper) isNeeded(s *rules.State, a *kept) bool {
-	if a.pin.Round > s.Latest || s.Unreadable != nil || s.LackedRecord() != 0 { // The view may lack what needs it.
-		return true
+// neededIn returns whether a snapshot adds to those that this disk has whole. The caller has the turn.
+func (k *Keeper) neededIn(s *rules.State) func(*kept) bool {
+	sound := k.sound()
+	needs, isViewWhole := k.needs(s, sound...), s.Unreadable == nil && s.LackedRecord() == 0
+	return func(a *kept) bool {
+		switch {
+		case a.pin.Round > s.Latest || !isViewWhole: // The view may lack what needs it.
+			return true
+		case a.isSound():
+			return needs.Keeps(a.pin)
+		}
+		return k.needs(s, append(slices.Clone(sound), a.pin)...).Keeps(a.pin)
 	}
-	pins := k.sound()
-	if !slices.Contains(pins, a.pin) {
-		pins = append(pins, a.pin)
-	}
-	return k.needs(s, pins...).Keeps(a.pin)
 }
 
 // thinFormer lets go of those that are not needed, and reports whether there were any.
 func (k *Keeper) thinFormer(s *rules.State) bool {
 	before := len(k.former)
-	k.former = slices.DeleteFunc(slices.Clone(k.former), func(a *kept) bool { return k.held != nil && k.held.tag == a.tag })
-	k.former = slices.DeleteFunc(slices.Clone(k.former), func(a *kept) bool { return !k.isNeeded(s, a) })
+	k.former = slices.DeleteFunc(k.former, func(a *kept) bool { return k.held != nil && k.held.tag == a.tag })
+	isNeeded := k.neededIn(s)
+	k.former = slices.DeleteFunc(k.former, func(a *kept) bool { return !isNeeded(a) })
 	slices.SortStableFunc(k.former, func(a, b *kept) int { return cmp.Compare(a.pin.Round, b.pin.Round) })
 	return len(k.former) < before
 }
@@ -125,9 +129,10 @@ func (k *Keeper) copyFormer(ctx context.Context, others []source) (failures erro
 		}
 	}
 	for _, a := range k.formers() {
-		s, _ := k.Rounds.View.State()
-		if k.tendFormer(s); k.formerWith(a.tag) == a { // An older one may have made it needless.
+		if len(k.lacking(a)) > 0 && k.formerWith(a.tag) == a {
 			failures = errors.Join(failures, k.mend(ctx, a, others))
+			s, _ := k.Rounds.View.State()
+			k.tendFormer(s) // It may have made a later one needless.
 		}
 	}
 	k.lacksFormer.Store(failures != nil)
@@ -190,7 +195,7 @@ func (k *Keeper) mend(ctx context.Context, a *kept, others []source) error {
 			return err
 		}
 	}
-	if len(lacking) > 0 && !k.scrubFormerPins() {
+	if !k.scrubFormerPins() {
 		return errors.New("the pin of an older snapshot of the base cannot be written")
 	}
 	return nil

@@ -135,6 +135,9 @@ func losses(state *rules.State, nodes []api.NodeStatus) (warnings []string) {
 			warn("Some %s of rounds %d to %d are lost: no node that is up has a sound copy. "+
 				"Backups and drains go on without them.", loss.Files, loss.First, loss.Last)
 		}
+		for _, model := range node.Health.LossesIn {
+			warn("Some files of model %s are on no node that is up. 'sealedsum status --model %s' names them.", model, model)
+		}
 		for _, lack := range node.Health.Lacking {
 			if r := state.Rounds[lack.Round]; r != nil && r.IsPublished() {
 				warn("Round %d has published, but a replica of shard %d can get the piece of %s from nowhere. If the "+

@@ -28,3 +28,10 @@ func TestOneNodeIsEnoughToKeepEveryDiskInPlace(t *testing.T) {
 		}
 	}
 }
+
+func TestTheFirstModelsStatusPointsToAnAddedModelsLosses(t *testing.T) {
+	node := api.NodeStatus{Health: &api.Health{LossesIn: []string{"cards"}}}
+	if got := losses(new(rules.State), []api.NodeStatus{node, node}); len(got) != 1 || !strings.Contains(got[0], "cards") {
+		t.Errorf("the status warns %q", got)
+	}
+}
