@@ -15,7 +15,6 @@ Stopping would be safe, and is what five nodes do. On three it would make every 
 | case | what was tried, and what is left | test |
 | --- | --- | --- |
 | [310](bugs/310-a-fetched-round-on-two-disks.md): only two nodes work, and both lose their disks | Five nodes or more now wait. Three, and the last two of four, cannot | `TestAReceiptFromTheOnlyTwoNodesThatWorkOutlivesTheirDisks` |
-| K2: the third node passes its probes, and its log stays behind | Four nodes commit with three. On three, one cut link now moves the leader. What is left is a node whose ledger neither of the others can reach, or whose ledger's disk stays 20 s behind. To the ledger that is a dead node | `TestNoReceiptIsSignedThatTheLogOfAWorkingVoterLacks` |
 | [553](bugs/553-what-the-third-log-leaves.md) on three nodes: the third has just been cut off, has heard of a later write, and the other two lose their disks | The change of leader ends that state after about 3 s. Within those, `--missed-nothing` is refused, and the open round is given up | `TestTheWordThatNothingWasMissedIsNotTakenAgainstEvidence` |
 
 For the last, take the third node just after it has heard of a write that its log lacks. In one run the other two lose their disks at once, and no bank has missed anything. In another it is then cut off altogether,

@@ -30,7 +30,7 @@ Three replicas already sign for an update before its bank takes the receipt. Wit
 
 A silent voter is marked down, and the spare takes its vote, which ends the wait. The first version let the spare go by two voters while the vote was moving. The script `two-disks-are-lost-while-a-voter-is-away` lost the receipt that way.
 
-A voter can also pass its probes and not follow the ledger, as when the ledger's ports, or two of three sites, are cut. Nothing marks it down. After 20 s the replica counts that log as one that does not work, logs a warning, and signs until the log is back. A receipt is then in two logs, as it is while a node is dead.
+A voter can also pass its probes and not follow the ledger, as when the ledger's ports, or two of three sites, are cut. Nothing marks it down. After 20 s the replica counts that log as one that does not work, logs a warning, and signs until the log is back. A receipt was then in two logs, as it is while a node is dead, but the status did not say so. [The node is now marked down instead](bugs/614-a-receipt-is-signed-without-a-stuck-log.md).
 
 ## The word
 
@@ -69,7 +69,7 @@ The survivor had deleted pieces and earlier sums for a sum that three nodes had 
 | Never wait, and delete later if the log is behind | A slow disk under load is always behind, so sums would pile up |
 | Let new replicas copy a sum that only the survivor has signed | One node could then forge a sum |
 
-A node waits only when it has something to delete, and for at most 2 s before it leaves that to a later pass. With four voters or more it does not wait. A log that stays behind for 20 s is passed over, as for receipts.
+A node waits only when it has something to delete, and for at most 2 s before it leaves that to a later pass. With four voters or more it does not wait.
 
 A replica that signs for an update now waits for its whole view too, and not only for the entry. A standby has only a sum, which is of no use without its reports.
 The tests are `TestANodeDeletesNothingOnRecordsThatItsLogLacks`, `TestNoRoundsFilesGoOnRecordsThatTheLogLacks` and `TestAStandbySignsForAnUpdateOnlyOnceItsLogHasTheReportsOfItsSum`. Each of the seven waits, taken out alone, fails one of them.

@@ -32,6 +32,8 @@ type MachineConfig struct {
 	Voters func() []string
 	// AwaitLogs is as in copies.Service.
 	AwaitLogs func(ctx context.Context, revision int64) bool
+	// LogProblem, if set, says why that wait will not end, or returns "".
+	LogProblem func() string
 	// Leader and Unseat are as in control.Config.
 	Leader func() round.NodeName
 	Unseat func(round.NodeName)
@@ -90,4 +92,12 @@ func (m *Machine) viewOf(l *ledger.Ledger, log *slog.Logger) *view.View {
 	added := view.New(m.Self, l, log)
 	added.FirstModel = m.view
 	return added
+}
+
+// stuck says why this machine holds up the receipts, although its disk and its view work, or returns "".
+func (m *Machine) stuck() string {
+	if m.LogProblem == nil {
+		return m.failures.Problem()
+	}
+	return cmp.Or(m.failures.Problem(), m.LogProblem())
 }

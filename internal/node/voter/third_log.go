@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	// logPatience is how long a log may stay behind before it counts as one that does not work. A silent voter is
+	// logPatience is how long a log may stay behind before its node calls itself unfit. A silent voter is
 	// marked down sooner. This is for one that passes its probes and misses the ledger.
 	logPatience = 20 * time.Second
 	// logPoll is the first pause between looks at a log that is behind.
@@ -34,6 +34,15 @@ const (
 // journal/third-log.md has the reasons.
 func (v *Voter) AwaitLogs(ctx context.Context, revision int64) bool {
 	return len(v.Status().Voters) >= recovery.ManyVoters || v.thirdLog.await(ctx, revision)
+}
+
+// LogProblem says why this node is unfit, if it has long been unable to sign for want of a log. It is then marked down
+// like a dead one. Only that lets the other two give receipts from two logs, and the status then says so.
+func (v *Voter) LogProblem() string {
+	if !v.thirdLog.isStuck.Load() || len(v.Status().Voters) >= recovery.ManyVoters {
+		return ""
+	}
+	return "its log does not follow the ledger, nor can it reach three that do; check the ledger's ports and its disk"
 }
 
 func (v *Voter) logsHave(ctx context.Context, revision int64) bool {
@@ -97,7 +106,7 @@ func (s *server) countLogs(ctx context.Context, revision int64) int {
 	return 1
 }
 
-// thirdLog waits for a log, unless that has lacked one and the same revision for all of logPatience.
+// thirdLog waits for a log. It is stuck once that has lacked one and the same revision for all of logPatience.
 type thirdLog struct {
 	life context.Context
 	has  func(ctx context.Context, revision int64) bool
@@ -107,7 +116,7 @@ type thirdLog struct {
 }
 
 func (t *thirdLog) await(ctx context.Context, revision int64) bool {
-	for pause := logPoll; !t.isStuck.Load() && !t.has(ctx, revision); pause = min(2*pause, timing.Retry) {
+	for pause := logPoll; !t.has(ctx, revision); pause = min(2*pause, timing.Retry) {
 		if t.isWatched.CompareAndSwap(false, true) {
 			go t.watch(revision)
 		}
@@ -118,14 +127,14 @@ func (t *thirdLog) await(ctx context.Context, revision int64) bool {
 	return true
 }
 
-// watch goes on when nobody waits, so that the next receipt neither waits in vain nor passes a log that is back.
+// watch goes on when nobody waits, since no receipt waits for a node that is marked down.
 func (t *thirdLog) watch(revision int64) {
 	defer t.isWatched.Store(false)
 	defer t.isStuck.Store(false)
 	for began := time.Now(); clock.Sleep(t.life, timing.Retry) && !t.has(t.life, revision); {
 		if time.Since(began) > logPatience && !t.isStuck.Swap(true) {
 			t.log.Warn("a voter does not follow the ledger, or cannot be reached from here; " +
-				"receipts are confirmed without its log, so mend the ledger's ports")
+				"this node confirms no receipt meanwhile, so mend the ledger's ports")
 		}
 	}
 }
