@@ -313,3 +313,35 @@ func TestABackupHasTheOlderSnapshotsOfTheLastKeeperOrSaysThatItLacksThem(t *test
 		}
 	})
 }
+
+func TestADrainOfADeadKeeperWaitsOnlyForASnapshotThatItMayHave(t *testing.T) {
+	for name, wasLostBefore := range map[string]bool{"it has the last copy": false, "none had one, as after an upgrade": true} {
+		t.Run(name, func(t *testing.T) {
+			spec := specOfDifferences(3, 0)
+			spec.Nodes = specOf(5, 0, 0).Nodes
+			inTraining(t, spec, func(w *training) {
+				for n := uint64(1); n <= 4; n++ {
+					w.round(n, 0, 1, 2)
+					time.Sleep(5 * time.Second)
+				}
+				keepers := must.Get(w.operator.BaseKeepers(w.Context()))
+				older := must.Get(w.operator.HeldBaseAt(w.Context(), keepers[0])).Former[0]
+				lose := func(names []round.NodeName) {
+					for _, name := range names {
+						must.Do(os.RemoveAll(filepath.Join(w.diskOf(string(name)), snapshots.FolderName, older.String())))
+					}
+					time.Sleep(10 * time.Second)
+				}
+				if wasLostBefore {
+					lose(keepers)
+				}
+				w.stop(string(keepers[0]))
+				lose(keepers[1:])
+				if waiting := w.drain(keepers[0]); wasLostBefore && waiting != "" ||
+					!wasLostBefore && !strings.Contains(waiting, "the snapshot for round 1") {
+					w.Errorf("the drain waits for %q", waiting)
+				}
+			})
+		})
+	}
+}

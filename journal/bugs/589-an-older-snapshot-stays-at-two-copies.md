@@ -17,4 +17,8 @@ The case of the promise check looks at every snapshot again.
 **The attack.** An independent tester made a backup while two keepers of five nodes were away. It succeeded without the older snapshots, since it took only those that two nodes had.
 It now takes the last keeper's too, and warns of any round that it has had to leave without one (`TestABackupHasTheOlderSnapshotsOfTheLastKeeperOrSaysThatItLacksThem`).
 
+It also found a new bug of this fix. The drain of a dead node waited while any retained round lacked a snapshot, and 0.1.0 usually leaves such rounds behind. So after an upgrade, that drain did not end in an idle model.
+Keepers now note, and tell each other, which rounds had no snapshot while every node answered, and no drain waits for those (`TestADrainOfADeadKeeperWaitsOnlyForASnapshotThatItMayHave`).
+That note is only in memory. If all nodes restart while one is dead, its drain waits again, and the message says to start or revoke it.
+
 **The cost.** A keeper reads one chunk of each snapshot every 2 s, where it read one in all. A new keeper copies about three snapshots, and not one.

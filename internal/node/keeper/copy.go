@@ -61,7 +61,7 @@ type source struct {
 func (k *Keeper) compare(ctx context.Context, s *rules.State, pass int) {
 	isDue, done := k.compared.begin()
 	own := k.Held()
-	names, isSound := keepers(s), own.IsSound() && own.FormerRotten == nil
+	names, isSound := keepers(s), own.IsSound() && own.FormerRotten == nil && k.sought(s) == 0
 	for i, node := range s.Nodes {
 		if (isDue || !isSound || i == pass%len(s.Nodes)) && !slices.Contains(names, node.Name) {
 			names = append(names, node.Name)
@@ -72,6 +72,7 @@ func (k *Keeper) compare(ctx context.Context, s *rules.State, pass int) {
 	haveAllAnswered := err == nil && len(names) == len(s.Nodes) && !isAnyAway(s)
 	err = errors.Join(err, k.copyBest(ctx, s, others, haveAllAnswered), k.copyFormer(ctx, others))
 	k.noteNeeds(s, others, haveAllAnswered)
+	k.noteLost(s, others, haveAllAnswered && err == nil)
 	if err != nil {
 		k.Log.Debug("could not copy the snapshot of the base", "error", err)
 		return

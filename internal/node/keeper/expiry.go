@@ -113,6 +113,27 @@ func (k *Keeper) lost(s *rules.State) []round.Number {
 	return slices.DeleteFunc(k.ownNeeds(s).Lost, func(n round.Number) bool { return slices.Contains(past, s.Rounds[n]) })
 }
 
+// sought returns the last lost round whose snapshot a node that has not been asked may still have, or 0.
+func (k *Keeper) sought(s *rules.State) round.Number {
+	if lost := k.lost(s); len(lost) > 0 && uint64(slices.Max(lost)) > k.lostEverywhere.Load() {
+		return slices.Max(lost)
+	}
+	return 0
+}
+
+// noteLost ends that search once this node, or a keeper before it, has got all that any node has. An upgrade or a
+// restore can leave such rounds with no fault, and they must not keep a node that dies later from being drained.
+func (k *Keeper) noteLost(s *rules.State, others []source, hasAll bool) {
+	last := round.Number(k.lostEverywhere.Load())
+	for _, other := range others {
+		last = max(last, min(other.LostEverywhere, s.Latest))
+	}
+	if hasAll && !k.Held().IsLost { // Otherwise a bank's snapshot may be on its way.
+		last = max(last, k.sought(s))
+	}
+	k.lostEverywhere.Store(uint64(last))
+}
+
 // isAnyAway reports whether a node that cannot be asked may yet return with a snapshot.
 func isAnyAway(s *rules.State) bool {
 	return slices.ContainsFunc(s.Nodes, func(n round.Node) bool { return isAway(s, n) })

@@ -54,13 +54,21 @@ func (k *Keeper) HoldsUp(drain uint64) string {
 	if k.rereadsFor.Load() < drain || k.isInDoubt() {
 		return "is copying or reading the snapshot of the base"
 	}
-	if s.Latest == 0 || !k.Held().IsLost && len(k.lost(s)) == 0 {
+	if s.Latest == 0 {
 		return ""
+	}
+	lacking := "the snapshot of the base"
+	if !k.Held().IsLost {
+		n := k.sought(s)
+		if n == 0 {
+			return ""
+		}
+		lacking = fmt.Sprint("the snapshot for round ", n)
 	}
 	for _, node := range s.Nodes {
 		if node.Draining && isAway(s, node) {
-			return fmt.Sprintf("lacks the snapshot of the base, and %s may have the last copy: "+
-				"start it, or revoke it if it has gone for good", node.Name)
+			return fmt.Sprintf("lacks %s, and %s may have the last copy: "+
+				"start it, or revoke it if it has gone for good", lacking, node.Name)
 		}
 	}
 	return ""

@@ -51,6 +51,8 @@ type Keeper struct {
 	course atomic.Pointer[course]
 	// lacksFormer says that another node has a former snapshot, or part of one, that this one has yet to get.
 	lacksFormer atomic.Bool
+	// lostEverywhere is as in [api.HeldBase].
+	lostEverywhere atomic.Uint64
 	// settled are the snapshots that every keeper had in the last pass. Only Run uses it.
 	settled []*snapshot.Pin
 
@@ -128,7 +130,7 @@ func (k *Keeper) Held() *api.HeldBase {
 func (k *Keeper) describe() *api.HeldBase {
 	s, _ := k.Rounds.View.State()
 	answer, held := &api.HeldBase{Keepers: keepers(s), IsDue: true, IsOverdue: true, IsLost: true}, k.held
-	answer.IsUnknown = k.isPinInDoubt
+	answer.IsUnknown, answer.LostEverywhere = k.isPinInDoubt, round.Number(k.lostEverywhere.Load())
 	for _, former := range k.former {
 		answer.Former = append(answer.Former, former.tag)
 		if !former.isSound() {

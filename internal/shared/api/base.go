@@ -32,6 +32,8 @@ type HeldBase struct {
 	Former []round.Hash `json:"former,omitempty"`
 	// FormerRotten is Rotten for those.
 	FormerRotten map[round.Hash][]int `json:"former_rotten,omitempty"`
+	// LostEverywhere is the last retained round that no snapshot led to while every node answered.
+	LostEverywhere round.Number `json:"lost_everywhere,omitempty"`
 	// Rotten has the first MostRotten of the chunks that it has yet to get again.
 	Rotten []int `json:"rotten,omitempty"`
 }
