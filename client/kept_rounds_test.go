@@ -345,3 +345,19 @@ func TestADrainOfADeadKeeperWaitsOnlyForASnapshotThatItMayHave(t *testing.T) {
 		})
 	}
 }
+
+// A keeper that is slow to look again would let the rounds before such a snapshot expire, were the retention lowered.
+func TestALongerRetentionDeletesNoSnapshot(t *testing.T) {
+	inTraining(t, specOfDifferences(3, 0), func(w *training) {
+		for n := uint64(1); n <= 5; n++ {
+			w.round(n, 0, 1, 2)
+			time.Sleep(5 * time.Second)
+		}
+		before := w.chunksAt("node-0", 0)
+		must.Get(operate.Amend(w.Context(), w.operator, policy.Amendment{RetainRounds: new(60)}))
+		time.Sleep(10 * time.Second)
+		if after := w.chunksAt("node-0", 0); len(before) != 3 || !slices.Equal(before, after) {
+			w.Errorf("the node had %d snapshots, and has %d", len(before), len(after))
+		}
+	})
+}

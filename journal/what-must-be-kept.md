@@ -49,6 +49,9 @@ The base and the pinned rounds always have a record, so they need no case of the
 **A snapshot is left out if another leads to it within half of the retention.** Banks give one in every round while they sign different bases. The choice runs from the oldest on, so it does not change as newer ones come.
 The old choice of the oldest and the newest would, under this rule, have let no round expire in such a model.
 
+**That choice applies only to a snapshot that no expiry has counted on.** We first applied it to all, and had judged the race negligible. An independent tester raised the retention, which deleted a snapshot on all three keepers,
+and lowered it again 2 s later. A keeper with a slow disk still counted on that snapshot, and let the rounds before it expire, which lost a reverted model. A keeper now keeps whatever it has counted on, until no round starts from it.
+
 ## The cost
 
 With the default of 12 retained rounds, banks renew the snapshot every sixth round. The nodes keep 12 to 16 rounds, and up to three snapshots as before. No format has changed but for two optional fields in a node's answers.

@@ -14,3 +14,5 @@ A restore did the same by itself, since it repeated the revert and the unpin wit
 **The test.** `TestEveryRetainedRoundCanBeRebuilt` plays pins, reverts and unpins in random order. `TestTheBaseOutlivesItsPin` has these steps.
 
 **The cost.** See the rule's page.
+
+**The attack.** An independent tester played random reverts, pins, drains, emptied disks, new keys, new shapes and restores on real nodes, in five runs. A new bank got every round after each step. Its finds are under [589](589-an-older-snapshot-stays-at-two-copies.md) and [610](610-a-retained-round-of-differences-cannot-be-fetched.md).

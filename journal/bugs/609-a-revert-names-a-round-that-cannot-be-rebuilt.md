@@ -17,3 +17,5 @@ This bug and [608](608-drains-after-a-revert-delete-the-model.md) each give the 
 **The test.** `TestEveryRetainedRoundCanBeRebuilt` reverts to any round that has a record, also straight after quick rounds and with two keepers stopped.
 
 **The cost.** See the rule's page.
+
+**The attack.** An independent tester played random reverts, pins, drains, emptied disks, new keys, new shapes and restores on real nodes, in five runs. A new bank got every round after each step. Its finds are under [589](589-an-older-snapshot-stays-at-two-copies.md) and [610](610-a-retained-round-of-differences-cannot-be-fetched.md).

@@ -12,4 +12,7 @@ A check of the promises found it, and an independent reviewer of 0.1.0 noted tha
 
 **The tests.** `TestEveryRetainedRoundCanBeRebuilt`, and `TestTheRoundsBetweenTwoSnapshotsExpireTogether` for the bound on what is kept.
 
+**The attack.** An independent tester lost a reverted model by raising the retention and lowering it again, beside a keeper with a slow disk. This fix had brought that in, and no release had it.
+The rule's page has the cause and the mend, and `TestALongerRetentionDeletesNoSnapshot` is its test.
+
 **The cost.** The nodes and a backup keep up to half as many rounds again as `retain_rounds`: up to 16 in place of 12. `sealedsum plan` allows for that.

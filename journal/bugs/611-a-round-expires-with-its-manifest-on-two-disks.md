@@ -17,3 +17,5 @@ The status already warns of files that are on no node. It said nothing of an add
 **The tests.** `TestAManifestIsOnThreeDisksWhenItsRoundExpiresThoughAnArchivistLags` wants three copies and no late expiry. The scenario `retiring.txt` had asserted the expiry on two.
 
 **The cost.** Nothing while the archivists keep up. While one lags, two more nodes each write one small file a round, and keep it. If three of those five lag, rounds expire late.
+
+**The attack.** An independent tester ran the first steps, and lost two disks beside a slow node under load. It held. By reading, stand-ins are chosen without regard to zones, so with two slow sites all three copies can be in one until those catch up.

@@ -20,3 +20,5 @@ Their entries still count, and the round closes. Six tests relied on such a rece
 `TestAWaitingBankSendsAgainWhatEveryDiskHasLost`, `TestEveryCopyOfAPieceIsGone`, the runbook's test for lacking pieces, the test of bug 310, and two in `test_after_a_loss.py`.
 
 **What is left.** With several groups, a replica speaks only for its own group. An update of another group that has lost one disk can still lose the other two, which is three lost disks within seconds.
+
+**The attack.** An independent tester ran the first steps, and lost disks and strikes under load, with two groups. It held.

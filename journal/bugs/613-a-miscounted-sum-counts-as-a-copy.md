@@ -15,3 +15,5 @@ The round would not have published. But after two lost disks, only the wrong sum
 The oracle's `checkMarks` again checks every entry when it becomes saved, and one with three acks at its commit too.
 
 **The cost.** A mark, and each replica once for each checkpoint, adds up one fingerprint for each entry and each shard. A sum counts only once every shard has one, as the mark already required.
+
+**The attack.** An independent tester only read the change, since a miscount needs a changed program. Its runs under load showed no stall from the check.

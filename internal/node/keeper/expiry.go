@@ -61,7 +61,11 @@ func (k *Keeper) noteNeeds(s *rules.State, others []source, haveAllAnswered bool
 	own := k.Held()
 	working := slices.DeleteFunc(keepers(s), func(name round.NodeName) bool { n, _ := s.Node(name); return n.Down })
 	everybody := append(slices.Clone(others), source{HeldBase: own, name: k.Self})
-	k.settled = slices.DeleteFunc(k.ownNeeds(s).Snapshots, func(p *snapshot.Pin) bool {
+	unlock := k.lock()
+	staying := k.needs(s, k.sound()...).Snapshots
+	k.relyOn(staying...)
+	unlock()
+	k.settled = slices.DeleteFunc(staying, func(p *snapshot.Pin) bool {
 		return len(working) < round.ActiveReplicas || !isSoundAt(working, everybody, p.Tag())
 	})
 	needs := k.roundsNeededBy(k.settled)

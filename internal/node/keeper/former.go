@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"maps"
 	"slices"
 
 	"github.com/sealedsum/sealedsum/internal/node/rules"
@@ -32,6 +33,7 @@ func (k *Keeper) readFormer() bool {
 		p, x, err := k.folder().FormerPin(name)
 		if err == nil {
 			k.former = append(k.former, &kept{pin: p, index: x, tag: p.Tag()})
+			k.relyOn(p)
 		} else if !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, snapshot.ErrDamagedPin) {
 			k.hasReadFormer = false
 		}
@@ -59,10 +61,21 @@ func (k *Keeper) neededIn(s *rules.State) func(*kept) bool {
 		switch {
 		case a.pin.Round > s.Latest || !isViewWhole: // The view may lack what needs it.
 			return true
+		case k.relied[a.tag]:
+			return k.needs(s, a.pin).Keeps(a.pin)
 		case a.isSound():
 			return needs.Keeps(a.pin)
 		}
 		return k.needs(s, append(slices.Clone(sound), a.pin)...).Keeps(a.pin)
+	}
+}
+
+func (k *Keeper) relyOn(snapshots ...*snapshot.Pin) {
+	if k.relied == nil {
+		k.relied = map[round.Hash]bool{}
+	}
+	for _, p := range snapshots {
+		k.relied[p.Tag()] = true
 	}
 }
 
@@ -73,6 +86,9 @@ func (k *Keeper) thinFormer(s *rules.State) bool {
 	isNeeded := k.neededIn(s)
 	k.former = slices.DeleteFunc(k.former, func(a *kept) bool { return !isNeeded(a) })
 	slices.SortStableFunc(k.former, func(a, b *kept) int { return cmp.Compare(a.pin.Round, b.pin.Round) })
+	maps.DeleteFunc(k.relied, func(tag round.Hash, _ bool) bool {
+		return !slices.ContainsFunc(append(k.all(), k.former...), func(a *kept) bool { return a.tag == tag })
+	})
 	return len(k.former) < before
 }
 

@@ -71,6 +71,9 @@ type Keeper struct {
 	// former lead to earlier rounds, and hasReadFormer says that the node knows them all. Some may not be whole yet.
 	former        []*kept
 	hasReadFormer bool
+	// relied has the tags of those on which an expiry may have counted, or may yet. Each stays for as long as any round
+	// starts from it, even if an older one comes to stand in for it.
+	relied map[round.Hash]bool
 }
 
 type kept struct {
