@@ -348,8 +348,10 @@ func TestADrainOfADeadKeeperWaitsOnlyForASnapshotThatItMayHave(t *testing.T) {
 
 // A keeper that is slow to look again would let the rounds before such a snapshot expire, were the retention lowered.
 func TestALongerRetentionDeletesNoSnapshot(t *testing.T) {
-	inTraining(t, specOfDifferences(3, 0), func(w *training) {
-		for n := uint64(1); n <= 5; n++ {
+	spec := specOfDifferences(3, 0)
+	spec.Federation.RetainRounds = 6
+	inTraining(t, spec, func(w *training) {
+		for n := uint64(1); n <= 7; n++ {
 			w.round(n, 0, 1, 2)
 			time.Sleep(5 * time.Second)
 		}
