@@ -18,6 +18,7 @@ Earlier entries that are pending are left out, since they can be struck out, and
 If an update with a receipt is lost on all three disks, later banks get no receipt until its bank has sent it again. They used to get one for a round that could not publish.
 Their entries still count, and the round closes. Six tests relied on such a receipt, and now do without it:
 `TestAWaitingBankSendsAgainWhatEveryDiskHasLost`, `TestEveryCopyOfAPieceIsGone`, the runbook's test for lacking pieces, the test of bug 310, and two in `test_after_a_loss.py`.
+In a seventh, `TestBanksGetInWhenTheirWholeGroupFails`, the last bank now must get its receipt after the earlier update is back, and not before.
 
 **What is left.** With several groups, a replica speaks only for its own group. An update of another group that has lost one disk can still lose the other two, which is three lost disks within seconds.
 

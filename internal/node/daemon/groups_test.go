@@ -98,9 +98,8 @@ func TestBanksGetInWhenTheirWholeGroupFails(t *testing.T) {
 		r := newThreeGroups(t)
 		r.submit(2)
 		r.must(r.cluster.Kill(r.last...))
-		r.submit(0, 1, 3, 4, 5)
-		r.until("the status names the bank whose update is out of reach", isBlockedByThirdBank)
-		r.must(r.cluster.Start(clustertest.Context(t), r.last...))
+		r.submit(0, 1, 3, 4)
+		r.submitLastAround(func() { r.must(r.cluster.Start(clustertest.Context(t), r.last...)) })
 		r.checkAverage()
 	})
 	// Three lost disks are more than a receipt promises to outlast, but the bank still has its update.
@@ -108,11 +107,27 @@ func TestBanksGetInWhenTheirWholeGroupFails(t *testing.T) {
 		r := newThreeGroups(t)
 		r.submit(2)
 		r.lose(r.last...)
-		r.submit(0, 1, 3, 4, 5)
-		r.until("the status names the bank whose update is lost", isBlockedByThirdBank)
-		r.submit(2)
+		r.submit(0, 1, 3, 4)
+		r.submitLastAround(func() { r.submit(2) })
 		r.checkAverage()
 	})
+}
+
+// submitLastAround has the last bank enter the round behind the third one's update, which no working node has.
+// It must get its receipt once mend has brought that update back, and not before.
+func (r threeGroups) submitLastAround(mend func()) {
+	r.Helper()
+	ctx, answer := clustertest.Context(r), make(chan error, 1)
+	go func() {
+		_, err := r.banks[5].Submit(ctx, 1, 1, slices.Repeat([]float32{5}, r.banks[5].Parameters()))
+		answer <- err
+	}()
+	r.until("the status names the bank whose update is missing", isBlockedByThirdBank)
+	if len(answer) > 0 {
+		r.Fatalf("the last bank's call has ended (%v) while the round cannot publish", <-answer)
+	}
+	mend()
+	r.must(<-answer)
 }
 
 func isBlockedByThirdBank(s *api.Status) bool {
