@@ -59,7 +59,7 @@ lint-python: python-core
 	$(CORE)/bin/ruff check
 	$(CORE)/bin/ruff format --check
 	cd python && $(CORE)/bin/mypy --cache-dir $(CORE)/mypy src tests \
-		--exclude '/(torch|transformers|_ranks|_live|_first_steps|_loading|_optimizers|_gradients|_reduction|privacy|flower|_flower_legacy|flare)\.py$$|/frameworks/'
+		--exclude '/(torch|transformers|_ranks|_live|_first_steps|_afresh|_outer_errors|_loading|_optimizers|_gradients|_reduction|privacy|flower|_flower_legacy|flare)\.py$$|/frameworks/'
 
 type-check: python-frameworks
 	cd python && $(VENV)/bin/mypy src tests
