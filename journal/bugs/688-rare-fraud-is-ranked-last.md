@@ -13,3 +13,5 @@ An independent tester of the trees found it in 0.1.0.
 **The test.** `test_no_step_overshoots_with_rare_fraud` and `test_every_member_is_told_why_a_job_has_no_model`.
 
 **The cost.** One round for each job. With a high `eta`, the first trees take smaller steps.
+
+**The attack.** An independent tester found that the new check refused a good `reg:pseudohubererror` model. It weighted rows down by the first limit on h, which a row passes once it is well fitted. Now only g is limited there (`test_placeholders_among_the_labels_do_not_spoil_a_robust_regression`).

@@ -13,3 +13,5 @@ An independent tester of the trees found it in 0.1.0.
 **The test.** `test_one_large_label_does_not_drown_the_other_rows`.
 
 **The cost.** As in 689. One noise still serves all rows. Where a third of the labels are 10,000 times another third, the mean errors match XGBoost's, and the median error is twice as large.
+
+**The attack.** An independent tester found that one huge label still decided where `reg:pseudohubererror` starts, so that no tree split. It now starts from the labels' median, which the sums for the cuts find too. The test of that is named in 688.

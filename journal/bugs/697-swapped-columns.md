@@ -15,3 +15,5 @@ It was known before 0.1.0, from a check of changed tests. Commit 2816680f had dr
 **The cost.** No round.
 
 **What is left.** Two columns with the same distribution give the same counts in either order. `test_swapped_columns_with_one_distribution_are_refused` is expected to fail.
+
+**The attack.** An independent tester had right arrays refused, whose 30 columns had means that differed between the banks. Some always formed a cycle by chance. A misplaced column must now also be far more unlike than the bank's other columns (`test_many_columns_of_one_family_are_not_taken_for_swapped`).

@@ -13,3 +13,5 @@ An independent tester of the trees found it in 0.1.0.
 **The test.** `test_jobs_that_share_a_bank_take_turns` and `test_banks_that_call_two_jobs_in_opposite_orders_are_told`.
 
 **The cost.** None.
+
+**The attack.** A closer test showed that a bank could get `Forbidden` because one member of a job that cannot start had come for its job. That went with the fix of 718.

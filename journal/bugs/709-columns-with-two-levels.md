@@ -13,3 +13,5 @@ An independent tester of the trees found it in 0.1.0.
 **The test.** `test_columns_with_two_levels_and_a_bank_with_empty_validation_arrays`.
 
 **The cost.** None.
+
+**The attack.** An independent tester found that a job which 0.1.0 had finished on such a frame no longer gave its model. The names of such a job's columns are no longer compared, and its rows still are.

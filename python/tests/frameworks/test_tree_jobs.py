@@ -16,6 +16,7 @@ from played_cluster import Crash, PlayedCluster, at_each, train_together
 from sealedsum import BadRequest, BadUpdate, Forbidden, Incompatible, MissingBanks, MixedQuestions, Terms
 from sealedsum._waiting import Deadline
 from sealedsum.trees import train
+from sealedsum.trees._boosting import Trainer
 from sealedsum.trees._rounds import SIGN_CELLS
 from support import eventually
 
@@ -348,9 +349,17 @@ def test_a_late_bank_is_refused_without_a_call_to_the_members_even_after_their_j
     assert models == [expected[0]] * 3 and [type(error) for error in errors] == [Forbidden] * 13
 
 
-def test_a_stranger_that_keeps_interrupting_undoes_no_step(tmp_path, expected):
+def test_a_stranger_that_keeps_interrupting_undoes_no_step(tmp_path, expected, monkeypatch):
     cluster, intrusions = PlayedCluster(tmp_path, 4, quorum=3), []
     *members, stranger = cluster.banks
+
+    steps, step = {}, Trainer.step
+
+    def note(trainer, sums):
+        steps.setdefault(sums.place, []).append(trainer.model.step)
+        step(trainer, sums)
+
+    monkeypatch.setattr(Trainer, "step", note)
 
     def intrude(manifest, sent):
         if manifest.round >= 14 and manifest.round % 8 == 0 and len(intrusions) < 30:
@@ -360,7 +369,8 @@ def test_a_stranger_that_keeps_interrupting_undoes_no_step(tmp_path, expected):
 
     cluster.watch, names = intrude, [bank.name for bank in members]
     assert at_each(members, lambda bank, i: usual(bank, i, members=names)) == [expected[0]] * 3
-    assert 3 <= len(intrusions) < 30
+    for own in steps.values():  # Only a step that was interrupted is begun again.
+        assert own == sorted(own) and 2 <= len(own) - len(set(own)) <= len(intrusions)
 
 
 def test_an_outsider_sees_nothing_that_depends_on_the_settings(tmp_path, monkeypatch):
@@ -386,6 +396,8 @@ def test_a_job_that_0_1_0_finished_gives_its_model_and_another_is_refused_by_nam
     options = {"feature_names": list("abc"), "valid": (x, x[:, 0] > 60), "early_stopping_rounds": 2}
     model = train(bank, params, x, x[:, 0] > 60, "finished", 4, **options)
     np.testing.assert_allclose(model.inplace_predict(x), np.load(stored / "predictions.npy"), atol=1e-6)
+    renamed = options | {"feature_names": ["a 1", "b 1", "c 1"]}  # As columns with two levels now are.
+    assert train(bank, params, x, x[:, 0] > 60, "finished", 4, **renamed).feature_names[0] == "a 1"
     with pytest.raises(Incompatible, match='job "unfinished" was left unfinished'):
         train(bank, params, x, x[:, 0] > 60, "unfinished", 4, **options)
 

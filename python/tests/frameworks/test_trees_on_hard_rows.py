@@ -101,6 +101,17 @@ def test_one_large_label_does_not_drown_the_other_rows(banks):
     assert np.median(np.abs(model.inplace_predict(x) - y)) < 4.5
 
 
+@pytest.mark.parametrize(
+    ("count", "label", "base_score"), [(1, 1e9, None), (30, 99_999, None), (30, 99_999, 500)]
+)
+def test_placeholders_among_the_labels_do_not_spoil_a_robust_regression(banks, count, label, base_score):
+    x, random = normal(6000, 1)
+    y = 3 * x.a + random.normal(0, 0.5, len(x))
+    params = {"objective": "reg:pseudohubererror", "max_depth": 3, "base_score": base_score}
+    model = train_together(banks, params, x, y.mask(y.index < count, label), num_boost_round=50)
+    assert np.abs(model.inplace_predict(x) - y).mean() < 0.6
+
+
 def test_the_noise_of_unfinished_trees_does_not_feed_on_itself(banks):
     x, random = normal(20_000, 1)
     x["shop"] = pd.Categorical.from_codes(codes := random.integers(0, 300, len(x)), range(300))
@@ -240,6 +251,19 @@ def test_later_counts_of_the_gradients_show_no_single_row(banks, monkeypatch):
 def test_banks_with_other_customers_are_not_taken_for_swapped(banks):
     tables = [customers(0, 2000, is_north=False, age=20), customers(1, 2000), customers(2, 2000, age=70)]
     assert all(isinstance(model, xgboost.Booster) for model in call_with_arrays(banks, tables))
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_many_columns_of_one_family_are_not_taken_for_swapped(banks, seed):
+    random, names = np.random.default_rng(seed), [f"v{i}" for i in range(30)]
+    tables = [random.normal(random.normal(0, 0.5, 30), 1, (2000, 30)) for _ in banks]
+    models = at_each(
+        banks,
+        lambda bank, i: train(
+            bank, {"max_depth": 1}, tables[i], tables[i][:, 0], "j", 1, feature_names=names
+        ),
+    )
+    assert all(isinstance(model, xgboost.Booster) for model in models)
 
 
 def noises(monkeypatch, banks, work):

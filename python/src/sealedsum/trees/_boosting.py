@@ -189,7 +189,8 @@ class Trainer:
         weight = rows.weight
         if model.settings.noise:
             gradients = np.concatenate([gradients_of(model.objective, one, rows) for one in (first, margins)])
-            weight = weight * _scales.share_within(model.scales[0].of_leaves, gradients).min(0)
+            most = np.array([model.scales[0].of_leaves[0], np.inf])  # A row's h may rise as it is fitted.
+            weight = weight * _scales.share_within(most, gradients).min(0)
         with np.errstate(over="ignore", invalid="ignore"):
             before, after = (
                 _metrics.losses_of(model.objective.loss, model.objective, one, rows.y)

@@ -35,6 +35,9 @@ class Spread:
     def own_below(self, edges: Counts) -> Counts:
         return np.searchsorted(self.own, np.minimum(edges, 0xFFFFFFFF).astype(np.uint32))
 
+    def median(self) -> float:
+        return float(_from_keys(self.edges[self.below <= self.below[-1] // 2][-1:])[0])
+
     def cuts(self, max_bin: int) -> Column:
         """A value at a cut is in the bin above it."""
         return _from_keys(_choose(self.edges, self.below, max_bin))

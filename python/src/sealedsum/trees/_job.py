@@ -85,6 +85,8 @@ class Job:
     def _recall(self, record: Record) -> Model | None:
         """Checks that the call is the one that began the job. Returns the model if no member needs more."""
         job, terms = self._joining.job, record.terms | {"format": self._terms["format"]}
+        if record.format == 1:  # It wrote some names in another way. The rows' digest still has the columns.
+            terms["columns"] = self._terms["columns"]
         if changed := [name for name in self._terms if self._terms[name] != terms.get(name)]:
             raise BadRequest(
                 f'job "{job}" began with other {", ".join(changed)}: put that back, or name a new job'

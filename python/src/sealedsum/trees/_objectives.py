@@ -34,6 +34,9 @@ class Objective:
     def takes(self, y: Floats) -> bool:
         return True
 
+    def starts_at_median(self) -> bool:
+        return False
+
     def mean_of(self, y: Floats) -> tuple[Floats, Floats]:
         """Returns each row's part of the two totals whose ratio goes to `base_score`."""
         return y, np.ones_like(y)
@@ -68,10 +71,11 @@ class Objective:
 class PseudoHuber(Objective):
     metrics = ("mphe", "rmse", "mae")
 
+    def starts_at_median(self) -> bool:
+        return not self.settings.is_exact and self.settings.base_score is None
+
     def mean_of(self, y: Floats) -> tuple[Floats, Floats]:
-        if self.settings.is_exact:  # XGBoost takes one step from 0.
-            return self.derivatives(y, np.zeros_like(y))
-        return super().mean_of(y)
+        return self.derivatives(y, np.zeros_like(y))  # XGBoost takes one step from 0.
 
     def derivatives(self, margins: Floats, y: Floats) -> tuple[Floats, Floats]:
         scale = 1 + np.square((margins - y) / self.settings.huber_slope)

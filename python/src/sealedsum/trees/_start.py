@@ -107,21 +107,25 @@ def agree(sums: Sums, objective: Objective, rows: Rows, valid: Rows | None) -> t
     if not 0 < valid_labels < valid_weight and valid and set(settings.eval_metric) & set(_metrics.AREAS):
         raise BadUpdate("auc and aucpr need validation rows of both classes")
 
+    categories = rows.schema.categories
+    has_median = objective.starts_at_median() and count >= LEAST_ROWS
+    ranked = [rows.y.astype(np.float32) + np.float32(0)] if has_median else []
+    spreads = _cuts.agree(
+        [column[:0] if i in categories else column for i, column in enumerate(rows.columns)] + ranked,
+        np.array(
+            [0 if i in categories else number for i, number in enumerate(present)] + [count] * len(ranked)
+        ),
+        settings.max_bin,
+        partial(sums.add_counts, most=count),
+    )
     score = objective.base_score(above / (below or 1)) if settings.base_score is None else settings.base_score
-    score = float(np.float32(score))
+    score = float(np.float32(spreads.pop().median() if ranked else score))
     margins = np.full(objective.outputs, objective.link(score), np.float64)
     if classes and settings.base_score is None:
         margins = (
             np.log(np.maximum(np.array(classes) / weight, LEAST_MEAN)).astype(np.float32).astype(np.float64)
         )
 
-    categories = rows.schema.categories
-    spreads = _cuts.agree(
-        [column[:0] if i in categories else column for i, column in enumerate(rows.columns)],
-        np.array([0 if i in categories else number for i, number in enumerate(present)]),
-        settings.max_bin,
-        partial(sums.add_counts, most=count),
-    )
     cuts = [spread.cuts(settings.max_bin) for spread in spreads]
     columns = [
         (
