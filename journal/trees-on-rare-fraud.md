@@ -42,3 +42,45 @@ What failed, or was guessed wrong:
 - A limit of 2 on a step was worse than 1, and 0.5 was no better. Shrinking a leaf's G by one deviation was worse.
 - Groups of bins cost about 0.005 on 240,000 rows, so they are used only while fewer than 16,000 rows matter.
 - The first counts by size were exact in every step. That would have been a total with no noise, so now only the first is.
+
+## The target
+
+It was a precision-recall area within 0.02 of pooled XGBoost, or for a regression an error within 10%. `benchmarks/trees/hard.py`
+ran seeds 6000 to 6119 at three unequal banks, with 100 trees and only the objective given, against XGBoost 3.2. No rule was
+tuned on them. The tables have 10,174 to 1,952,758 rows, and 35 have over half a million. 67 have categories, 65 a rare flag, 58
+missing values and 30 heavy-tailed weights. Scores are on 300,000 new rows, without weights.
+
+| | tables | met | the worst three |
+| --- | --: | --: | --- |
+| fraud | 90 | 88 | -0.502, -0.030, -0.016 |
+| regression, by the root of the mean squared error | 30 | 30 | 1.035, 1.019 and 1.009 times XGBoost's |
+
+The median gap is +0.065. That says little for these trees: XGBoost's defaults overshoot and overfit on such tables, and a tuned
+XGBoost was not tried.
+
+- **Seed 6103** has 22 frauds, and 17 are among the 38 rows with a flag. No leaf may have so few, so the area is 0.007 against
+  0.508. The floor is there for privacy, and nothing tells the members what it has cost.
+- **Seed 6023** has 116 frauds in 196,307 rows, and 0.204 against 0.235. That is the draw of the noise: two other draws gave
+  0.234 and 0.254. With `noise=0` it has only 0.098, since nothing then keeps the trees from overfitting the categories.
+
+The public tables and the generated payments, with `accuracy.py` and seeds 41 to 43, were from 0.014 below XGBoost to 0.009 above.
+
+These are mean gaps over five new seeds of `make_classification`, at one bank with `noise=1.05`:
+
+| rows | 0.1.0 | now | the worst seed now |
+| --- | --: | --: | --: |
+| 3,000, with 10% positive | -0.049 | -0.019 | -0.031 |
+| 30,000, with 2% positive and `scale_pos_weight=40` | -0.095 | -0.007 | -0.017 |
+
+## What it costs
+
+These are processor seconds for 100 trees at ten banks, by `speed.py`, from one run of each. They ran side by side on four cores
+of a very busy machine. The nodes' figure also has all other changes since 0.1.0.
+
+| | rounds | Python | kernel | clients | nodes | in all | area |
+| --- | --: | --: | --: | --: | --: | --: | --: |
+| 0.1.0 | 118 | 28 | 10 | 48 | 53 | 140 | 0.244 |
+| now | 120 | 43 | 13 | 67 | 101 | 224 | 0.250 |
+
+A round has 196,872 cells in place of 126,216. Packing h and the count into one cell would win most of that back where the rows
+are few enough, and was not built.

@@ -88,7 +88,25 @@ With weights and `min_child_weight=1`, the area fell to 0.742, because children 
 their noise. Adding 8 or 24 deviations of the noise to `lambda` gave 0.802 and 0.820. Raising the least weight to 16
 deviations gave 0.825, and changes nothing by default, so that is what the trainer does.
 
+## With counts of rows, and lower limits
+
+[The rules changed](trees-on-rare-fraud.md) after 0.1.0. A cell now counts its rows, a slot can hold four bins, and the leaves have a limit
+too. So a match is measured in bits, of which one column of 64 bins has six. The second attack also tries the counts.
+A third adds up each node that is in several trees, and then takes the loudest cells. These are the same 24 jobs of 50 trees:
+
+| | 42 bits | 48 | 54 | 60 or more |
+| --- | --: | --: | --: | --: |
+| 0.1.0, from the table above | 251 | 22 | 1 | 0 |
+| now | 358 | 26 | 0 | 0 |
+| now, averaged over the trees | 8 | 0 | 0 | 0 |
+
+No row has half its record found, as before. **The first column has risen.** The attack makes a third more claims, and many of
+those matches are chance: in six of the jobs, it matched 94 real rows and 43 rows whose columns had been shuffled.
+That control was not run on 0.1.0.
+
+With one label of a million among 20,000, the averaged attack found at most 6 of that row's 120 bits, in one job.
+
 ## What is left
 
-[The guide](../docs/trees.md#what-histograms-and-trees-reveal) lists it. Both attacks look at one histogram at a time. One
-that follows a node through many trees averages the noise, and was not built. Nor was an attack on the finished trees.
+[The guide](../docs/trees.md#what-histograms-and-trees-reveal) lists it. The third attack only adds, and a cleverer one could use
+how a node changes from tree to tree. An attack on the finished trees was not built.

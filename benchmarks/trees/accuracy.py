@@ -45,7 +45,7 @@ def areas(name: str, seed: int, params: dict[str, Any], noise: float) -> list[fl
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--tables", nargs="+", choices=TABLES, default=TABLES)
-    parser.add_argument("--seeds", type=int, nargs="+", default=[31, 32, 33, 34, 35])
+    parser.add_argument("--seeds", type=int, nargs="+", default=[41, 42, 43])
     parser.add_argument("--noise", type=float, default=1)
     parser.add_argument("--scale-pos-weight", type=float, default=1)
     args = parser.parse_args()

@@ -1,6 +1,6 @@
 # Bug 698: Trees miss pooled XGBoost with few rows or heavy class weights
 
-Status: fixed.
+Status: fixed for class weights, and partly for few rows.
 
 It was known before 0.1.0, from the project's benchmark.
 
@@ -13,3 +13,5 @@ It was known before 0.1.0, from the project's benchmark.
 **The test.** The case of a heavy class in `test_heavy_weights_do_not_drown_the_other_rows`.
 
 **The cost.** See [the journal](../trees-on-rare-fraud.md).
+
+**What is left.** With 3,000 rows the mean gap is 0.019, and one seed of five had 0.031. Frauds among fewer than 40 rows are not found at all, since no leaf may be so small. `test_frauds_among_under_forty_rows_are_found` is expected to fail.

@@ -32,3 +32,7 @@ These came with [the fixes for rare fraud](../trees-on-rare-fraud.md). [Another 
 | `TestTheBestSplitKeepsTheRules` | The noise is given as a deviation, and not as a variance with its handicap | `Rules` has changed |
 
 The case of swapped columns is back, in `test_an_array_with_swapped_columns_is_refused_and_can_be_put_right`.
+
+`test_a_stranger_that_keeps_interrupting_undoes_no_step` first bounded the number of intrusions, which grows with the machine's
+load. One commit raised that bound from 8 to 30. It now notes every step that a member begins: none may go back, and no more may be
+repeated than there were intrusions.

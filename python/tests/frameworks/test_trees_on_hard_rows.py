@@ -72,6 +72,17 @@ def test_a_leaf_may_have_a_hundred_rows_and_never_has_under_forty_at_any_rate_of
     assert smallest_leaf(model, x) >= 40
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 698: no leaf may have so few rows")
+def test_frauds_among_under_forty_rows_are_found(banks):
+    def table(count, seed):
+        x, random = normal(count, seed)
+        x["listed"] = x.index % 700 == 0
+        return x, random.random(count) < np.where(x.listed, 0.9, 0.01 * np.exp(x.a))
+
+    x, y = table(20_000, 1)
+    assert train_together(banks, BINARY, x, y, num_boost_round=20).inplace_predict(x[x.listed]).mean() > 0.5
+
+
 @pytest.mark.parametrize(("params", "least"), [({}, 40), ({"min_child_weight": 150}, 150)])
 def test_noise_makes_no_leaf_seem_large_enough(banks, params, least):
     x, random = normal(20_000, 1)
