@@ -230,6 +230,7 @@ func TestOneOperatorCannotTurnTheScreenOn(t *testing.T) {
 		Holders: sharing.ForNodes(key).Holders,
 	}}))
 	must.Do(operate.Abandon(ctx, operator, 1, "so that the new shape takes effect"))
+	awaitStatus(t, c, func(s *api.Status) bool { return s.OpenRound == 2 })
 	bank := clustertest.Bank(t, c, 0)
 	_, err := bank.Submit(ctx, 2, 1, constant(bank, 0))
 	if !errors.Is(err, client.ErrTerms) || !strings.Contains(err.Error(), "norm limit") {
