@@ -14,7 +14,7 @@ A row is fixed, with its test, or no bug, with the reason, or open. An open one 
 | [285c](bugs/285-slow-sums-leave-two-copies.md) | A large round's third copy is late, and no bank waits | Fixed ([308](bugs/308-a-late-third-copy-in-a-large-round.md)): `TestSlackHoldsThoughALinkOrADiskHasJustSlowed` |
 | [285d](bugs/285-slow-sums-leave-two-copies.md) | No bank waits if a replica is down, draining or slow | Partly fixed ([307](bugs/307-a-receipt-before-the-third-disk.md)): `TestTwoDisksThatAreLostAsSubmitReturnsTakeNothing`. Open while only two nodes work ([310](bugs/310-a-fetched-round-on-two-disks.md)). To wait for a third would fix it, and was not tried, since one dead node of three would then stop the rounds. Expected to fail: `TestAReceiptFromTheOnlyTwoNodesThatWorkOutlivesTheirDisks`. It has since become [a limit](limits.md#a-a-third-disk-cannot-be-waited-for-on-three-nodes) |
 | K1 | A published result is on only two disks | Partly fixed ([310](bugs/310-a-fetched-round-on-two-disks.md)): `TestTwoDisksThatAreLostAsFetchReturnsTakeNothing`. Open while only two nodes work, and not tried, as 285d. Expected to fail: `TestAReceiptFromTheOnlyTwoNodesThatWorkOutlivesTheirDisks`. It has since become [a limit](limits.md#a-a-third-disk-cannot-be-waited-for-on-three-nodes) |
-| K2 | Two voters lose their disks, and the override gives up the open round | Fixed ([311](bugs/311-a-pause-leaves-three-votes.md)): `TestTwoDisksMayBeLostWhileTwoOtherNodesOfFiveAreDead`. On three nodes it takes [an operator's word](third-log.md): `TestTwoLostDisksOfThreeCostNoRoundThatTheThirdHasWhole`. Four nodes [all vote](four-voters.md): `TestTheFourthNodeHasALogOfAllThatItHasNoted`. Open if the third voter passes its probes and [does not follow the ledger for 20 s](third-log.md#the-wait). To wait for ever was not tried. Expected to fail: `TestNoReceiptIsSignedThatTheLogOfAWorkingVoterLacks`. It has since become [a limit](limits.md#a-a-third-disk-cannot-be-waited-for-on-three-nodes) |
+| K2 | Two voters lose their disks, and the override gives up the open round | Fixed ([311](bugs/311-a-pause-leaves-three-votes.md)): `TestTwoDisksMayBeLostWhileTwoOtherNodesOfFiveAreDead`. On three nodes it takes [an operator's word](third-log.md): `TestTwoLostDisksOfThreeCostNoRoundThatTheThirdHasWhole`. Four nodes [all vote](four-voters.md): `TestTheFourthNodeHasALogOfAllThatItHasNoted`. A third voter that does not follow the ledger is no longer passed over ([614](bugs/614-a-receipt-is-signed-without-a-stuck-log.md)): `TestNoReceiptIsSignedThatTheLogOfAWorkingVoterLacks` |
 | [44](bugs/44-expelled-key.md) | A revocation and a new key abandon the open round | Fixed where no bank is known to hold the key: `an-expulsion-keeps-receipts.txtar`. The rest is no bug: the round cannot go on without showing updates to the revoked bank, promise 2 lets it not publish, and its banks are told |
 | [177](bugs/177-the-second-of-two-voters.md) | One of two voters loses its disk, which costs the open round | Fixed: `TestOneOfTwoVotersGoesOnWhenTheOtherHasLostItsDisk`, `TestTheFirstVoterGoesOnIfTheSecondLosesItsDiskAtOnce` |
 | [16](bugs/16-revocation-voids-partial-sums.md) | A sum has one signer left, and its pieces are gone | No bug: two disks are gone and the third is corrupt, so no code has the bytes. The round waits for the banks to send them again: `TestASumWithOneSignerLeftAndNoPiecesWaitsForItsBanks` |

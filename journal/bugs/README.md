@@ -619,6 +619,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [611](611-a-round-expires-with-its-manifest-on-two-disks.md) | A round expires with its manifest on two disks | fixed |
 | [612](612-a-receipt-behind-an-entry-on-two-disks.md) | A receipt is given behind an entry that is on two disks | fixed |
 | [613](613-a-miscounted-sum-counts-as-a-copy.md) | A miscounted sum counts as the third copy | fixed |
+| [614](614-a-receipt-is-signed-without-a-stuck-log.md) | Of three voters, one whose log is stuck is passed over in silence | fixed |
 | [615](615-returning-sites-get-too-few-shards.md) | Sites that return get only some shards back, and others stay in one site | fixed |
 | [616](616-a-slow-site-gets-no-replica.md) | A slow site gets no replica, so rounds rest on one site | fixed |
 | [617](617-one-row-shows-in-the-noise.md) | One row shows in the size of the noise | fixed |
@@ -689,6 +690,9 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [682](682-a-rotten-spare-share.md) | One rotten file at a key holder stops all receipts while any other holder is away | fixed |
 | [683](683-a-bank-that-only-failed-nodes-have-heard.md) | A round closes on a punctual bank that only the failed nodes have heard | open |
 | [684](684-exact-mode-differs.md) | Without noise and the pipeline, the trees are not always XGBoost's | fixed |
+| [685](685-a-cut-between-two-sites-stops-all-deletion.md) | A cut between two sites stops all deletion, and planned disks fill | fixed |
+| [686](686-pieces-stay-after-a-restart-or-a-move.md) | Saved pieces stay on the disks after a restart, or after their shard has moved | fixed |
+| [687](687-one-hung-removal-ends-a-nodes-repairs.md) | One hung removal ends a node's repairs, and no round retires | fixed |
 | [688](688-rare-fraud-is-ranked-last.md) | With default parameters, trees can rank frauds last | fixed |
 | [689](689-one-heavy-row-gives-a-constant-model.md) | One heavy row gives a constant model | fixed |
 | [690](690-rare-flag-is-never-used.md) | A rare flag that marks half of all fraud is never used | fixed |
@@ -699,7 +703,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [695](695-many-rows-wrap-the-counts.md) | Many rows wrap the counts of trees | fixed |
 | [696](696-categories-collide.md) | The Booster confuses categories whose labels are not ASCII | fixed |
 | [697](697-swapped-columns.md) | Banks whose arrays have their columns in different orders train wrong trees | partly fixed |
-| [698](698-few-rows-and-class-weights.md) | Trees miss pooled XGBoost with few rows or heavy class weights | fixed |
+| [698](698-few-rows-and-class-weights.md) | Trees miss pooled XGBoost with few rows or heavy class weights | partly fixed |
 | [699](699-jobs-side-by-side-reuse-rows.md) | Jobs that run side by side get past the rule on other members | fixed |
 | [700](700-validation-rows-are-reused.md) | The rule on other members ignores validation rows | fixed |
 | [701](701-member-subtracts-the-noise.md) | A member has the others draw the same noise twice, and subtracts it | fixed |
@@ -720,3 +724,5 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [716](716-resized-tensor-is-declined.md) | After a shape that resizes a tensor, a late bank declines every round | fixed |
 | [717](717-added-normalization.md) | Batch normalization that a new shape adds keeps its discarded statistics | fixed |
 | [718](718-same-name-in-two-groups.md) | Two groups that use one job name at the same time do not take turns | fixed |
+| [719](719-no-worse-declines-a-new-shape.md) | `NoWorse` declines the honest first round of a shape that adds a layer | fixed |
+| [720](720-a-stop-before-new-rows.md) | A `Statistics` program that stops before its first sum of new rows cannot be started again | fixed |
