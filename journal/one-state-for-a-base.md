@@ -69,3 +69,9 @@ Three networks were trained with Adam, at three rates and five decays up to 0.01
 | its median is under half, and the tensors' growths differ by over 2 times | **0** | 153 |
 
 Without decay, every rule caught all 36. The last condition keeps a smaller initializer from passing.
+
+## What the seeded test found
+
+`test_random_histories.py` found four bugs in this design. A second revert did not see that it had loaded a layer's training over its frozen values.
+With two models, a layer that a revert had frozen again came back trained, from the other loop's memory or from its older checkpoint.
+And a head that was older than the named round lacked a layer which that round no longer shared. It now comes from the head's own round.

@@ -38,7 +38,7 @@ class Backbone:
         self._hashes = {name: sight.hash for name, sight in self._sights.items()}
         self.founders: Container[str] = ()
         """The tensors that the founder has recorded. While one is frozen, no change to it is saved."""
-        self._altered: set[str] = set()
+        self.altered: set[str] = set()
         self._is_recorded = False
 
     def __contains__(self, name: str) -> bool:
@@ -64,15 +64,15 @@ class Backbone:
 
     def unchanged(self, model: Tensors) -> set[str]:
         """Returns the tensors that the program is to make again at its next start."""
-        self._altered = {name for name, sight in self._sights.items() if not sight.fits(model[name])}
-        for name in self._altered:
+        self.altered = {name for name, sight in self._sights.items() if not sight.fits(model[name])}
+        for name in self.altered:
             if name not in self.founders or not is_frozen(model[name]):
                 del self._sights[name]
         return set(self._sights)
 
     def digests(self, name: str, tensor: Any) -> str:
         """Returns what is compared with the founder's record of a tensor, as of the last `unchanged`."""
-        sight = None if name in self._altered else self._sights.get(name)
+        sight = None if name in self.altered else self._sights.get(name)
         sight = sight or Sight.of(tensor, is_frozen=True)
         sight.digests = sight.digests or _statement.digests_of(tensor)
         return sight.digests
@@ -118,7 +118,7 @@ class Backbone:
     def _smallest(self, model: Tensors) -> Model:
         kept, room = {}, KEPT_BYTES
         for name in sorted(
-            self._sights.keys() - self._altered, key=lambda n: (math.prod(_tensors.shape(model[n])), n)
+            self._sights.keys() - self.altered, key=lambda n: (math.prod(_tensors.shape(model[n])), n)
         ):
             if math.prod(_tensors.shape(model[name])) > room:
                 break

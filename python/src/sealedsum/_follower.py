@@ -91,11 +91,17 @@ class Follower:
         member, judge = self._member, self._judge
         aggregate = latest if round == latest.manifest.round else member.rounds.earlier(round, deadline)
         log.warning("%s goes on from round %d, since a revert has discarded its base", self._bank.name, round)
+
+        def shared_then(of_head: int) -> Base:
+            """A head that is older than the named round may lack what was private in that."""
+            older = member.rounds.earlier(of_head, deadline) if of_head != round else None
+            return member.shared_in(one for one in (older, aggregate) if one)
+
         holder.forget_momentum()
         member.head.go_back(
             holder.tensors(),
             lambda earlier: earlier <= round and not status.discards(earlier),
-            lambda: member.shared_in(aggregate) if aggregate else {},
+            shared_then,
             holder.load,
             deadline,
         )

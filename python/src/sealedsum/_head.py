@@ -88,13 +88,13 @@ class Head:
         self,
         model: Tensors,
         can_serve: Callable[[int], bool],
-        shared_then: Callable[[], Base],
+        shared_then: Callable[[int], Base],
         load: Callable[[Model], object],
         deadline: Deadline,
     ) -> None:
         """Loads the last head of a round that can serve, and makes it the checkpoint.
 
-        A tensor that has become private since is taken from shared_then.
+        A tensor that has become private since is taken from shared_then, which is given that head's round.
         """
         self._check_need_not_restart()
         of_others, is_spoiled = self.network.shared_now(), self.network.judge_of_heads(deadline)
@@ -109,12 +109,15 @@ class Head:
         saved, hashes, note = earlier.tensors, hashes_in(earlier), Note.of(earlier)
         found = _tensors.find_some(own, saved)
         private = {n: saved[kept] for n, kept in found.items() if self._fits(n, model[n], saved, kept)}
-        remade = self.remade(model)
+        remade = self.remade(model) - self.backbone.altered  # Another loop may have loaded its training.
         absent = [name for name in own if name not in private and name not in remade]
         unfrozen = {n: hashes[n] for n in absent if n in hashes and hash_of(model[n]) != hashes[n]}
         frozen = self.backbone.first_values(unfrozen)
         moved = self._private_since(
-            [name for name in absent if name not in hashes], note, shared_then, deadline
+            [name for name in absent if name not in hashes],
+            note,
+            partial(shared_then, earlier.round),
+            deadline,
         )
         self.backbone.note_restored(private)
         load(self._to_load(private | frozen | moved, earlier))
@@ -144,12 +147,7 @@ class Head:
         for name in needed:
             if name not in found or then[found[name]].shape != self._shapes[name]:
                 raise self._cannot_go_back(f'no values of "{name}"')
-        moved: Model = {name: _values.whole(then[found[name]]) for name in needed}
-        for name in absent:  # A new shape has added this layer of normalization since.
-            if self._roles.of[name] is Role.STATISTIC or name.endswith("num_batches_tracked"):
-                like = _storable.to_array(self._roles.tensors[name])
-                moved[name] = np.full_like(like, "var" in name.split(".")[-1])
-        return moved
+        return {name: _values.whole(then[found[name]]) for name in needed}
 
     def _cannot_go_back(self, lack: str) -> CheckpointError:
         return CheckpointError(

@@ -39,6 +39,7 @@ class LiveBase:
         self.is_running = True
         """Is false once its loop has ended, or another model has taken over some of them."""
         self.has_caught_up, self.model, self.round = False, "", 0
+        self.has_ever_exchanged = False
         self.has_exchanged = False
         """Whether it has, since the last loop joined."""
         self.job: object = None
@@ -169,6 +170,6 @@ class Uses:
             # An earlier stage that shared the same tensors has a network of its own, with its own head.
             if is_running or self._shared.isdisjoint(shared[base]):
                 takes_turns = base.has_exchanged or (base.job is not None and base.job is self._job)
-                states = is_running, base.has_caught_up, takes_turns
+                states = is_running, base.has_caught_up, base.has_ever_exchanged, takes_turns
                 others.append(Other(base.model, round, frozenset(shared[base]), common[base], *states))
         return others

@@ -15,6 +15,7 @@ import numpy as np
 import safetensors
 
 from sealedsum import _checkpoint, _tensors
+from sealedsum._backbone import HASH
 from sealedsum._bank import Bank
 from sealedsum._checkpoint import Checkpoint
 from sealedsum._first_values import FirstValues
@@ -42,6 +43,8 @@ class Other:
     """The tensors that are private to both, each with the other loop's name for it."""
     is_running: bool
     has_its_base: bool
+    has_trained: bool
+    """Whether it has exchanged in this process. One that has only loaded a base shares no head."""
     takes_turns: bool
     """Whether it has exchanged since the last loop joined, or belongs to the same Trainer."""
 
@@ -60,8 +63,6 @@ class Note:
     """Tells a checkpoint from a copy of it."""
     partners: list[str] = field(default_factory=list)
     """The models whose loops have been seen to take turns with this one."""
-    sealed: dict[str, tuple[str, int]] = field(default_factory=dict)
-    """For each tensor that is kept encrypted, the model that shares it, and that model's last receipt."""
 
     @classmethod
     def of(cls, saved: Checkpoint | None) -> "Note":
@@ -113,6 +114,11 @@ class Network:
                 tensors[name] = saved.tensors[names[name]]
                 if UNTOUCHED + _tensors.plain_name(names[name]) not in saved.tensors:
                     tensors.pop(UNTOUCHED + _tensors.plain_name(name), None)
+            for name in (
+                n for n in names if names[n] not in saved.tensors and HASH + names[n] in saved.tensors
+            ):
+                tensors.pop(name, None)  # A revert has gone back to when it was frozen.
+                tensors[HASH + name] = saved.tensors[HASH + names[name]]
             if all(name == other for name, other in names.items()):
                 tensors |= {
                     n: saved.tensors[n] for n in tensors if n.startswith(EXTRA) and n in saved.tensors
@@ -132,7 +138,8 @@ class Network:
     def _present(self, note: Note) -> Note:
         others = self.others()
         rounds = {one.model: one.round or note.rounds.get(one.model, 0) for one in others}
-        common = {one.model: one.common for one in others}
+        linked = (one for one in others if one.has_trained or one.takes_turns or one.model in note.common)
+        common = {one.model: one.common for one in linked}
         return replace(note, rounds=note.rounds | rounds, common=note.common | common)
 
     def _partners(self) -> set[str]:
@@ -157,30 +164,16 @@ class Network:
 
         They may become its update. Or it has only loaded an earlier stage, and this loop trains them on.
         """
-        idle = [one for one in self.others() if one.is_running and not one.shared.isdisjoint(head.tensors)]
-        if not idle:
+        if not (idle := self.of_running_loops().keys() & head.tensors.keys()):
             return head
-        receipts = {one.model: self._bank_of(one.model)._last_receipt() for one in idle}
-        sealed = {
-            n: (one.model, receipts[one.model]) for one in idle for n in one.shared & head.tensors.keys()
-        }
-        plain = {name: array for name, array in head.tensors.items() if name not in sealed}
-        encrypted = SealedPart(self._bank).seal({name: head.tensors[name] for name in sealed})
-        return Checkpoint(head.round, plain | encrypted | replace(Note.of(head), sealed=sealed).as_tensors())
+        plain = {name: array for name, array in head.tensors.items() if name not in idle}
+        return Checkpoint(head.round, plain | SealedPart(self._bank).seal({n: head.tensors[n] for n in idle}))
 
     def open(self, head: Checkpoint) -> Checkpoint:
-        """Undoes `seal`, but leaves out the tensors of a model that has had a turn since."""
-        if not (note := Note.of(head)).sealed:
+        """Undoes `seal`."""
+        if SealedPart.PREFIX not in head.tensors:
             return head
-        left_out = dict(note.left_out)
-        for model, receipt in dict(note.sealed.values()).items():
-            with suppress(BadRequest):  # The model has been removed.
-                if self._bank_of(model)._last_receipt() != receipt:
-                    left_out |= {name: model for name, (owner, _) in note.sealed.items() if owner == model}
-        tensors = {
-            n: one for n, one in SealedPart(self._bank).open(head.tensors).items() if n not in left_out
-        }
-        return Checkpoint(head.round, tensors | replace(note, left_out=left_out, sealed={}).as_tensors())
+        return Checkpoint(head.round, SealedPart(self._bank).open(head.tensors))
 
     def ordered(self, note: Note) -> Note:
         """The clock orders the saves of programs that each train only some of the models."""

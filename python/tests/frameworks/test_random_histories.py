@@ -2,7 +2,7 @@
 
 After each step, the whole network must be that of a plain model. Every tensor's gradient depends on all the
 others, and the optimizer has momentum, so whatever is left of a wrong state shows in the next round.
-Set SEALEDSUM_HISTORIES to play more seeds.
+Seeds 7 and 11 have found bugs. Set SEALEDSUM_HISTORIES to play more.
 """
 
 import os
@@ -104,7 +104,7 @@ class Plain:
         save = max(sound, key=lambda save: save.rounds[model])
         for name in self._private():
             owner = name.split("_")[0]  # It may have been shared then.
-            round = to if owner == model else save.rounds.get(owner)
+            round = to if owner == model and name in own.results[to] else save.rounds.get(owner)
             self.values[name] = (
                 save.head[name] if name in save.head else self.models[owner].value_of(name, round)
             )
@@ -232,7 +232,7 @@ def founding(plain: Plain, model: str) -> Any:
     return shared_tensors(network_of(plain.names), plain.models[model].shared)
 
 
-@pytest.mark.parametrize("seed", range(int(os.environ.get("SEALEDSUM_HISTORIES", "2"))))
+@pytest.mark.parametrize("seed", sorted({7, 11, *range(int(os.environ.get("SEALEDSUM_HISTORIES", "1")))}))
 @pytest.mark.parametrize("models", [["default"], ["default", "cards"]], ids=["one model", "two models"])
 def test_the_network_is_always_that_of_a_plain_model(models: list[str], seed: int, tmp_path: Path) -> None:
     plain = Plain(models)

@@ -333,13 +333,23 @@ def test_a_later_stage_keeps_its_training_of_what_an_earlier_one_shared(
 def test_a_stage_that_is_only_loaded_can_be_trained_on(cluster: LocalCluster) -> None:
     cluster.add_model("cards", shared_tensors(Model("cards"), "cards"))
     play(cluster, Model("cards"), 1)
-    for _ in range(2):
+    for round in 1, 2:
         (first := SharedBase(cluster.banks()[0], model := Model("cards"))).catch_up()
         (second := SharedBase(cluster.banks("cards")[0], model, shared="cards")).run(
             model.step, until_round=2
         )
-        assert first.round == 1 and model.steps_of("base", "head") == [3, 3]
+        assert first.round == round and model.steps_of("base", "head") == [3, 3]
+        publish(cluster, 1.5)  # Another program of the bank trains that model on.
     assert model["base"].detach().numpy().tobytes() not in second.bank.checkpoint.read_bytes()
+
+
+def test_a_warm_start_gives_no_model_anothers_head(cluster: LocalCluster) -> None:
+    cluster.add_model("cards", shared_tensors(Model("cards"), "cards"))
+    play(cluster, Model("cards"), 1)
+    SharedBase(cluster.banks()[0], model := Model("cards")).catch_up()
+    SharedBase(cluster.banks("cards")[0], model, shared="cards").run(model.step, until_round=2)
+    play(cluster, model := Model("cards"), 1)
+    assert model.steps_of("cards", "head") == [1, 1]
 
 
 def test_a_new_shape_is_scored_as_it_starts(cluster: LocalCluster, tmp_path: Path) -> None:
@@ -383,18 +393,31 @@ def test_a_resized_tensor_is_not_compared_with_the_old_one(tmp_path: Path) -> No
     assert shared.round == 4
 
 
-def test_added_normalization_loses_its_statistics_in_a_revert(cluster: LocalCluster, tmp_path: Path) -> None:
+@pytest.mark.parametrize(
+    "is_trained",
+    [
+        False,
+        pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 717")),
+    ],
+)
+def test_added_normalization_has_its_first_statistics_after_a_revert(
+    cluster: LocalCluster, is_trained: bool, tmp_path: Path
+) -> None:
     def make(*, is_normalized: bool) -> Model:
         (model := Model("cold"))["cold"].requires_grad = False
         model.norm = nn.BatchNorm1d(2) if is_normalized else nn.Identity()
+        for statistic in model.buffers():  # It is pretrained.
+            statistic += 2
         return model
 
     play(cluster, make(is_normalized=False), 2)
     reshape(cluster, shared_tensors(model := make(is_normalized=True), private="head"), tmp_path)
     (shared := SharedBase(cluster.banks()[0], model, shared=["base", "norm"])).catch_up()
     for _ in range(2):
-        model.get_submodule("norm")(torch.rand(4, 2))
+        model.get_submodule("norm").train(is_trained)(torch.rand(4, 2))
         shared.exchange(weight=model.step(), wait=PATIENCE_S)
     revert(cluster, 1)
     shared.catch_up()
-    torch.testing.assert_close(model.get_submodule("norm").state_dict(), nn.BatchNorm1d(2).state_dict())
+    torch.testing.assert_close(
+        model.get_submodule("norm").state_dict(), make(is_normalized=True).get_submodule("norm").state_dict()
+    )
