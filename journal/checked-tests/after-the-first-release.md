@@ -72,3 +72,26 @@ No row shows more bits with groups than the worst does without.
 | "Nodes of two neighbouring releases", and "just one other bank's upload" | Narrower in words. They now say what §V1 and §X5 already said |
 | The opening of the guarantees | It admits that some open bugs break them, and demands the same |
 | §X11, §N28, the older snapshots, and the earlier updates behind a receipt | Stronger |
+
+## Later changes
+
+A second reviewer who wrote none of the changes, a model, read every change to an existing test from commit 6f9d21b4 to 0c11b6b5. Nothing was run. Tests that only gained cases or checks are not listed.
+
+| test | verdict |
+| --- | --- |
+| `test_the_network_is_always_that_of_a_plain_model` | **Weakened by one seed.** It played seeds 0 and 1, and now plays 0, 7 and 11. Nothing explains why seed 1 went, and it should come back. The change to the plain model [is explained](../one-state-for-a-base.md#what-the-seeded-test-found) |
+| `test_a_stranger_that_keeps_interrupting_undoes_no_step` | **Weakened in one respect.** It is stricter in that no step may go back. But the job need no longer end before the stranger stops, so a job that repeats one step through all 30 interruptions would pass. Two interruptions are also enough, where it wanted three |
+| The test of added normalization after a revert | **Its old case is now an expected failure**, since the fix of [bug 717](../bugs/717-added-normalization.md) was taken out, as that file explains. A new case wants pretrained statistics kept |
+| `TestBanksGetInWhenTheirWholeGroupFails` | It follows [bug 612](../bugs/612-a-receipt-behind-an-entry-on-two-disks.md). The last bank must get its receipt after the missing update is back. The faults and the final checks are the same. "Not before" is checked only once, when the status first names the missing update |
+| `TestALogThatIsCutOffMakesItsNodeUnfitUntilItIsBack` | It follows [bug 614](../bugs/614-a-receipt-is-signed-without-a-stuck-log.md), and replaces a test that wanted a stuck log passed over. The old test showed that the wait ends. The new one shows only that the log counts as stuck. No test was added to show that the node is then marked down and receipts go on |
+| `TestNoReceiptIsSignedThatTheLogOfAWorkingVoterLacks` | Stricter. It was an expected failure, and must now pass |
+| `TestSeedsWithRuns` and its two twins | Stricter. The twelve old seeds are still played, and no two of the tests share a further seed |
+| The simulation's checks | Stricter. They want a manifest's third copy at an expiry, each shard in enough zones, and no deletion or statement that rests on a write which may be lost. The planted bug "manifest expires" only follows a new name |
+| `TestOneOperatorCannotTurnTheScreenOn` | As strict. It waits for round 2 to open, and wants the same refusal |
+| `TestALongerRetentionDeletesNoSnapshot`, which is new | As strict. It plays seven rounds and retains six, to get the three snapshots that it already demanded |
+| `test_a_stage_that_is_only_loaded_can_be_trained_on`, which is new | Stricter. Another program now trains the first model on in between |
+
+**§S11 is untrue as worded** since [bug 685](../bugs/685-a-cut-between-two-sites-stops-all-deletion.md). It wants signers "in three sites where there are three".
+A site whose nodes were all down or draining was already left out, against those words. Now so is one whose nodes are up, but slow, quiet or short of room.
+The rest holds: three nodes have signed, the deleting node has the sum on its own disk, and the update survives any two disks. So no site loses its copy.
+The promise should say "in three sites, or in all that take work", as [the page on deletions](../../docs/deletions.md) does, and be listed as narrower.
