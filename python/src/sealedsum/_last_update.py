@@ -8,6 +8,7 @@ executable encrypts then has their key and their places, and is followed by its 
 import json
 import os
 from collections.abc import Callable, Iterator
+from contextlib import suppress
 from functools import partial
 from typing import IO, Any
 
@@ -21,6 +22,7 @@ from sealedsum._checkpoint import Checkpoint
 from sealedsum._command import flags
 from sealedsum._records import Model
 from sealedsum._shelf import KEY_BYTES, NONCE_BYTES, SealedFile
+from sealedsum._waiting import log
 from sealedsum.errors import CheckpointError, VerificationFailed
 
 ROUND_BYTES = OFFSET_BYTES = 8
@@ -66,6 +68,11 @@ class LastUpdate:
             raise CheckpointError(f"cannot read {self.path}: {error}") from error
         except VerificationFailed as error:
             raise CheckpointError(f"{self.path} is damaged, or is another kit's") from error
+
+    def read_if_sound(self) -> Checkpoint | None:
+        with suppress(CheckpointError):
+            return self.read()
+        return None
 
     def _read(self, file: IO[bytes]) -> Checkpoint:
         start, end = 0, file.seek(0, os.SEEK_END)
@@ -129,13 +136,14 @@ class SealedPart(LastUpdate):
 
     def open(self, tensors: Model) -> Model:
         """Returns a checkpoint's tensors with those decrypted."""
+        opened = {name: array for name, array in tensors.items() if not name.startswith(self.PREFIX)}
         try:
             cipher = AESGCM(self._pipe(tensors[self.PREFIX].tobytes(), "--decrypt"))
-        except VerificationFailed as error:
-            raise CheckpointError(
-                f"a part of the saved head is another kit's. {_checkpoint.REMEDY}"
-            ) from error
-        opened = {name: array for name, array in tensors.items() if not name.startswith(self.PREFIX)}
+        except VerificationFailed:  # The rest of the head must not be lost with a kit.
+            log.warning(
+                "another model's layers in the saved head are under an earlier kit's key, and are lost"
+            )
+            return opened
         for name in tensors.keys() - opened.keys() - {self.PREFIX}:
             nonce, sealed = tensors[name][:NONCE_BYTES].tobytes(), tensors[name][NONCE_BYTES:].tobytes()
             opened |= safetensors.numpy.load(cipher.decrypt(nonce, sealed, None))

@@ -251,10 +251,10 @@ _last_order: dict[Path, int] = {}
 
 def _last_values(bank: Bank, deadline: Deadline) -> Base:
     """Leaves out the tensors that no round has given yet, whose first values the program has just made."""
-    if not (adopted := Adopted(bank).read()) or not adopted.round:
+    if not (adopted := Adopted(bank).read_if_sound()) or not adopted.round:
         return {}
     given = {tensor["name"] for tensor in bank._last_heard(adopted.round)["model"]}
-    if last := LastUpdate(bank).read():
+    if last := LastUpdate(bank).read_if_sound():
         return {name: values for name, values in last.tensors.items() if name in given}
     rounds = Rounds(bank)
     aggregate = rounds.earlier(adopted.round, deadline) or rounds.latest(deadline)

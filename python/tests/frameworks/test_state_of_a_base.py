@@ -343,6 +343,23 @@ def test_a_stage_that_is_only_loaded_can_be_trained_on(cluster: LocalCluster) ->
     assert model["base"].detach().numpy().tobytes() not in second.bank.checkpoint.read_bytes()
 
 
+@pytest.mark.parametrize(
+    "name",
+    [
+        "head",
+        pytest.param("base", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 721")),
+    ],
+)
+def test_a_head_outlives_the_kits_key(cluster: LocalCluster, name: str, monkeypatch: Any) -> None:
+    cluster.add_model("cards", shared_tensors(Model("cards"), "cards"))
+    play(cluster, Model("cards"), 1)
+    for _ in range(2):
+        (first := SharedBase(cluster.banks()[0], model := Model("cards"))).catch_up()
+        SharedBase(cluster.banks("cards")[0], model, shared="cards").run(model.step, until_round=2)
+        monkeypatch.setattr("sealedsum._last_update.SealedPart.PURPOSE", "another key")
+    assert first.round == 1 and model.steps_of(name) == [3]
+
+
 def test_a_warm_start_gives_no_model_anothers_head(cluster: LocalCluster) -> None:
     cluster.add_model("cards", shared_tensors(Model("cards"), "cards"))
     play(cluster, Model("cards"), 1)
