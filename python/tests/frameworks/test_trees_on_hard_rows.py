@@ -164,6 +164,15 @@ def test_the_areas_see_the_smallest_steps(banks):
     )
 
 
+@pytest.mark.parametrize(("eta", "lag"), [(0.3, 3), (1 / 128, 12)])
+def test_early_stopping_by_an_area_waits_for_the_trees_that_grow_side_by_side(banks, eta, lag):
+    x, reports = normal(3000, 1)[0].assign(a=lambda x: x.a > 0), []
+    params = BINARY | {"max_depth": 3, "eval_metric": "auc", "eta": eta}
+    options = {"valid": (x, x.a), "early_stopping_rounds": 2, "progress": reports.append}
+    assert train_together(banks, params, x, x.a, **options).num_boosted_rounds() == 1
+    assert reports[-1].rounds == 1 + 2 + lag
+
+
 def test_more_rows_than_a_cell_can_count(tmp_path, monkeypatch):
     """A real cell has at least 24 bits, so this gives the masks' arithmetic fewer."""
     from sealedsum.trees._masks import Sums

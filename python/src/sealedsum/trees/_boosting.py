@@ -29,6 +29,8 @@ HEADROOM = 4
 """If the gradients grow by more than this in a step, its sum is sent again in a coarser unit."""
 PARTS_OF_A_ROW = 256
 """Counts with noise are sent in so fine a unit that each of many members' noise outlasts the rounding."""
+LEAST_STEPS = 0.1
+"""Early stopping by an area also waits until the rates of the trees add up to this."""
 SPARE = -1
 """The descent of rows through a finished tree."""
 
@@ -120,8 +122,13 @@ class Model:
     def is_done(self) -> bool:
         return self.rise is not None
 
-    def has_all_trees(self) -> bool:
-        patience, rounds = self.settings.early_stopping_rounds, self.settings.num_boost_round
+    def has_all_trees(self, *, allows_for_lag: bool = True) -> bool:
+        settings = self.settings
+        patience, rounds = settings.early_stopping_rounds, settings.num_boost_round
+        if patience and allows_for_lag and _metrics.names(self.objective)[-1] in _metrics.AREAS:
+            # Trees that grow side by side split alike, and tiny steps change a ranking less than noise does.
+            lags = settings.pipeline * settings.max_depth, bool(settings.noise) * LEAST_STEPS / settings.eta
+            patience += int(min(max(lags), rounds))
         if patience and self.scores and len(self.scores) - 1 - self.best() >= patience:
             return True
         return (len(self.scores) if self.start.valid_weight else self.finished(self.step)) == rounds

@@ -18,4 +18,4 @@ def finished_model(arrays: Arrays, objective: Objective) -> Model | None:
     model = Model(start, np.zeros(0, np.int64))
     model.step, *_, model.scores = json.loads(arrays["facts"].tobytes())
     model.trees, model.rise = _tree.unpack(plan, arrays), 0  # That release did not measure it.
-    return model if model.has_all_trees() else None
+    return model if model.has_all_trees(allows_for_lag=False) else None
