@@ -63,6 +63,7 @@ A reviewer who wrote none of the changes compared the promises with those of 522
 | promise | what changed | verdict |
 | --- | --- | --- |
 | §N53, §N58 | Founding from a file with running statistics or masks stops until the guess is confirmed | The price of bugs [273](bugs/273-a-trained-mask-is-never-averaged.md) and [286](bugs/286-a-trained-tensor-named-like-a-statistic.md), wrong answers. The consortium asked to "refuse what is in doubt" |
+| §S11 | A sum needs signers only in the sites that take work | The price of [bug 685](bugs/685-a-cut-between-two-sites-stops-all-deletion.md), in which disks filled during a cut. No site loses a copy by it. It is listed as given up |
 | Promise 11 | The three logs of a receipt were said to hold only for the built-in ledger | The sentence is back as it was |
 | The guarantees' versions | "Two builds" work together became "two neighbouring releases" | No change: §V1 said so already |
 

@@ -1,6 +1,6 @@
 # Bug 717: batch normalization that a new shape adds keeps its discarded statistics
 
-Status: the program starts now. That a revert keeps the statistics is open.
+Status: partly fixed. The program starts now. That a revert keeps the statistics is open.
 
 A tester that attacked the fixes of the training loops, which was a model, found it. It is in 0.1.0. After a revert to before the layer, its running statistics were 0.86 away. In a model with a frozen layer, the new program did not even start.
 

@@ -722,7 +722,8 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [714](714-statistics-wait-for-the-cadence.md) | With a cadence, metrics halve the pace of a Flower run | fixed |
 | [715](715-settled-decline-counts.md) | A decline that a revert has settled makes the bank decline sound rounds | fixed |
 | [716](716-resized-tensor-is-declined.md) | After a shape that resizes a tensor, a late bank declines every round | fixed |
-| [717](717-added-normalization.md) | Batch normalization that a new shape adds keeps its discarded statistics | fixed |
+| [717](717-added-normalization.md) | Batch normalization that a new shape adds keeps its discarded statistics | partly fixed |
 | [718](718-same-name-in-two-groups.md) | Two groups that use one job name at the same time do not take turns | fixed |
 | [719](719-no-worse-declines-a-new-shape.md) | `NoWorse` declines the honest first round of a shape that adds a layer | fixed |
 | [720](720-a-stop-before-new-rows.md) | A `Statistics` program that stops before its first sum of new rows cannot be started again | fixed |
+| [721](721-sealed-layers-are-lost-with-the-kit.md) | The encrypted layers of a head are lost with the kit | open |

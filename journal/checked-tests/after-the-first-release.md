@@ -95,3 +95,5 @@ A second reviewer who wrote none of the changes, a model, read every change to a
 A site whose nodes were all down or draining was already left out, against those words. Now so is one whose nodes are up, but slow, quiet or short of room.
 The rest holds: three nodes have signed, the deleting node has the sum on its own disk, and the update survives any two disks. So no site loses its copy.
 The promise should say "in three sites, or in all that take work", as [the page on deletions](../../docs/deletions.md) does, and be listed as narrower.
+
+Since then, seed 1 and the bound on interruptions have been put back, and §S11 is listed as given up in that part.

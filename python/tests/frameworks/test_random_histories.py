@@ -232,7 +232,7 @@ def founding(plain: Plain, model: str) -> Any:
     return shared_tensors(network_of(plain.names), plain.models[model].shared)
 
 
-@pytest.mark.parametrize("seed", sorted({7, 11, *range(int(os.environ.get("SEALEDSUM_HISTORIES", "1")))}))
+@pytest.mark.parametrize("seed", sorted({7, 11, *range(int(os.environ.get("SEALEDSUM_HISTORIES", "2")))}))
 @pytest.mark.parametrize("models", [["default"], ["default", "cards"]], ids=["one model", "two models"])
 def test_the_network_is_always_that_of_a_plain_model(models: list[str], seed: int, tmp_path: Path) -> None:
     plain = Plain(models)

@@ -369,6 +369,7 @@ def test_a_stranger_that_keeps_interrupting_undoes_no_step(tmp_path, expected, m
 
     cluster.watch, names = intrude, [bank.name for bank in members]
     assert at_each(members, lambda bank, i: usual(bank, i, members=names)) == [expected[0]] * 3
+    assert 3 <= len(intrusions) < 30
     for own in steps.values():  # Only a step that was interrupted is begun again.
         assert own == sorted(own) and 2 <= len(own) - len(set(own)) <= len(intrusions)
 
