@@ -35,4 +35,4 @@ The case of swapped columns is back, in `test_an_array_with_swapped_columns_is_r
 
 `test_a_stranger_that_keeps_interrupting_undoes_no_step` first bounded the number of intrusions, which grows with the machine's
 load. One commit raised that bound from 8 to 30. It now notes every step that a member begins: none may go back, and no more may be
-repeated than there were intrusions.
+repeated than there were intrusions. The bound of 30 stays beside that.
