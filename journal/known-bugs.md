@@ -130,7 +130,7 @@ A row is fixed, with its test, or no bug, with the reason, or open. An open one 
 | K102 | The list of nodes ignores an order that was put back | Fixed ([479](bugs/479-a-drain-that-was-called-off.md)): `TestTheListOfNodesFollowsAnOrderThatIsPutBack` |
 | K52 | A restore leaves out a silent node without saying so | Fixed: the plan names it. `lost-orders.txtar` |
 | K53 | A slow refusal after a restore, a slow proxy, and an upload that starts again | Fixed ([475](bugs/475-a-refusal-is-called-silence.md)): `TestACallThatGivesUpBeginsWithTheNodesReason`. The proxy costs only time. An upload that was not all encrypted starts again, which ends as §Q5 says |
-| K54 | Wrong advice in two cases, and values that stay `stale` | Fixed, as [495](bugs/495-a-corrupt-format-number.md) and 625: `TestACorruptFormatNumberPointsToTheEarlierIndexes`, `TestValuesThatWereOnlyRefusedAsStaleCanBeSentWithNoBase` |
+| K54 | Wrong advice in two cases, and values that stay `stale` | Fixed, as [495](bugs/495-a-corrupt-format-number.md) and 625: `TestACorruptFormatNumberPointsToTheEarlierIndexes`, and the script `forgotten-ignore-metadata` |
 | K55 | The index of bugs disagrees with their files | Fixed, by a comparison of the index with each file, and of both with the expected failures. It was a fault of the documents, and has no test |
 | [282](bugs/282-a-bank-of-only-an-added-model.md) | A bank of only an added model is refused | Fixed: `TestABankOfOnlyAnAddedModelCanLearnOfIt` |
 | [7a](bugs/07-evidence-of-a-loss.md) | Most voters get old disks, and the ledger goes back | Partly fixed: the voters wait if one that was down knows the disks to be old (`TestTwoOldDisksOfThreeThatTheThirdKnowsToBeOldStopTheLedger`). Open for [the rest](old-disks-at-most-voters.md). To wait for an operator after every full stop would end the wrong answer, though not the loss, and was not tried. `TestTwoSilentlyOldDisksOfThreeAndAThirdThatIsBehind` is expected to fail. It has since become [a limit](limits.md#b-most-voters-forget-together) |

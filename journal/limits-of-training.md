@@ -1,5 +1,7 @@
 # The last wrong answers in training
 
+This was the reasoning at release 0.1.0. Bugs 253, 273 and 286, and most of 248, have since been fixed by refusing what is in doubt, and the tests named here were replaced.
+
 ## The problem
 
 The known issues had eight rows about training. Each got one question: do the wrong run and some right run give the product the same bytes?
